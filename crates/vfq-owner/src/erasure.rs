@@ -5,6 +5,7 @@
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -12,12 +13,13 @@ use tokio::time::sleep;
 use vfq_core::root::OwnerRoot;
 use vfq_core::state::OwnerState;
 use vfq_files::FileFormat;
-use vfq_store::StoredRows;
+use vfq_store::{CommittedRows, Position, StoredRows};
 
 use crate::commitment::Commitment;
 use crate::context::Context;
 use crate::error::OwnerError;
 use crate::load::erase_retractions;
+use crate::pins::PinnedRoot;
 use crate::segments::remove_other_segments;
 use crate::workers::Queue;
 
@@ -45,18 +47,33 @@ pub struct Compaction {
     pub clock_ms: u64,
 }
 
+/// The rows of the first `count` retractions that none of `pins` holds.
+#[derive(Clone, PartialEq)]
+struct Erasure {
+    count: u64,
+    pins: Vec<CommittedRows>,
+}
+
+#[derive(Default)]
+struct ErasureSchedule {
+    /// An erasure, and the time at which it was first found due.
+    first_due: Option<(Erasure, u64)>,
+    /// The last erasure that had no row left. Finding that out reads the leaves of all erased rows.
+    last_empty: Option<Erasure>,
+}
+
 /// Erases retractions as they become due. The state changes at least once a minute. Never returns.
 pub async fn erase_when_due(context: Arc<Context>) {
     let (mut states, mut progress) =
         (context.coordinators.watch_state(), context.progress.subscribe());
-    let (mut failure_delay, mut first_due) = (FAILURE_DELAYS.start, None);
+    let (mut failure_delay, mut schedule) = (FAILURE_DELAYS.start, ErasureSchedule::default());
     loop {
         let state = states.borrow_and_update().clone();
         // Only a published root shows that the stored retractions are the logged ones.
         let is_ready = progress.borrow_and_update().publication.is_some();
         // An overdue period may hold rows that would be erased.
         if let Some(state) = state.filter(|it| is_ready && !it.record().is_certificate_overdue)
-            && let Err(error) = erase_due_retractions(&context, &state, &mut first_due).await
+            && let Err(error) = erase_due_retractions(&context, &state, &mut schedule).await
         {
             context.report_error(format_args!("cannot erase retracted rows: {error}"));
             sleep(failure_delay).await;
@@ -71,36 +88,57 @@ pub async fn erase_when_due(context: Arc<Context>) {
     }
 }
 
-/// `first_due` has a number of retractions, and the time at which they were first found due.
 async fn erase_due_retractions(
     context: &Arc<Context>,
     state: &OwnerState,
-    first_due: &mut Option<(u64, u64)>,
+    ErasureSchedule { first_due, last_empty }: &mut ErasureSchedule,
 ) -> Result<(), OwnerError> {
     let root = state.record().current_root().filter(|root| root.counters.purged_count > 0);
     let Some(root) = root.cloned() else { return Ok(()) };
     let Some(pins) = context.pinned_roots.fetch_roots(context, state).await else { return Ok(()) };
     // A pin that `state` lacks is later, so its root has at least the purged rows of `root`.
-    let pinned_count = pins.values().map(|pin| pin.root.counters.purged_count).min();
-    let (catalog, state) = (state.catalog(), state.clone());
+    let (catalog, state, known_empty) = (state.catalog(), state.clone(), last_empty.clone());
     let job = context.run_job(Queue::Disk, move |context| {
-        count_due_retractions(context, &state, &root, pinned_count)
+        let rows = context.access_rows(|store| store.create_snapshot());
+        let get_rows = |pin: &Arc<PinnedRoot>| {
+            let (appended_count, purged_count) =
+                (pin.root.count_appended_rows(), pin.root.counters.purged_count);
+            CommittedRows { appended_count, purged_count }
+        };
+        for pin in pins.values() {
+            let row_count =
+                rows.count_pinned_retractions(get_rows(pin), root.counters.purged_count);
+            pin.retained_row_count.store(row_count, Ordering::Relaxed);
+        }
+        let count = count_due_retractions(context, &rows, &state, &root)?;
+        let erasure = Erasure { count, pins: pins.values().map(get_rows).collect() };
+        let is_due = count <= root.counters.purged_count
+            && (rows.has_reloaded_erased_rows()
+                || known_empty.as_ref() != Some(&erasure)
+                    && rows.has_erasable_rows(count, &erasure.pins)?);
+        let is_empty = !is_due && count <= root.counters.purged_count;
+        Ok((erasure, is_due, is_empty))
     });
-    let Some(mut count) = job.await? else {
+    let (mut erasure, is_due, is_empty) = job.await?;
+    *last_empty = is_empty.then(|| erasure.clone());
+    if !is_due {
         *first_due = None;
         return Ok(());
-    };
+    }
     // A pin that has just ended can have results to certify. After this delay their period has
     // expired, so it can no longer make the owner overdue.
     if catalog.has_certification() {
-        let (due_count, due_at_ms) = *first_due.get_or_insert((count, catalog.clock_ms()));
+        let (due, due_at_ms) = first_due.get_or_insert((erasure.clone(), catalog.clock_ms()));
         let delay_ms = catalog.limits().period_ms.saturating_mul(8).max(MIN_CERTIFICATION_DELAY_MS);
         if catalog.clock_ms() < due_at_ms.saturating_add(delay_ms) {
             return Ok(());
         }
-        (count, *first_due) = (count.min(due_count), None);
+        erasure.count = erasure.count.min(due.count);
+        erasure.pins.append(&mut due.pins);
+        *first_due = None;
     }
-    erase_retractions(context, count).await?;
+    let Erasure { count, pins } = erasure;
+    erase_retractions(context, count, pins).await?;
     tracing::info!(retraction_count = count, "erased retracted rows; replace the backups of rows");
     // The proof of an older version stores its segments again.
     let job = context.run_job(Queue::Disk, |context| {
@@ -111,21 +149,16 @@ async fn erase_due_retractions(
     job.await
 }
 
-/// Returns the number of leading retractions to erase, if an erasure is due. It spares those
-/// from `pinned_count` on.
+/// Returns the number of leading retractions that are erased or due, without regard to pins.
 fn count_due_retractions(
     context: &Context,
+    rows: &StoredRows,
     state: &OwnerState,
     root: &OwnerRoot,
-    pinned_count: Option<u64>,
-) -> Result<Option<u64>, OwnerError> {
-    let rows = context.access_rows(|store| store.create_snapshot());
+) -> Result<u64, OwnerError> {
     let (erased_count, clock_ms) = (rows.get_erased_count(), state.catalog().clock_ms());
-    if erased_count <= root.counters.purged_count && rows.has_reloaded_erased_rows() {
-        return Ok(Some(erased_count));
-    }
     if erased_count >= root.counters.purged_count {
-        return Ok(None);
+        return Ok(erased_count);
     }
     let current = Compaction {
         reset_count: state.record().reset_count,
@@ -138,13 +171,14 @@ fn count_due_retractions(
         compactions.filter(|compaction| clock_ms - compaction.clock_ms >= MIN_COMPACTION_AGE_MS);
     let compacted_count =
         old_compactions.map(|compaction| compaction.purged_count).max().unwrap_or(0);
-    let max_count = compacted_count.min(pinned_count.unwrap_or(u64::MAX));
 
     let undo_ms = u64::from(context.config.undo_days) * DAY_MS;
     let count_older = |age_ms| {
-        count_older_retractions(&rows, erased_count, max_count, clock_ms.checked_sub(age_ms))
+        count_older_retractions(rows, erased_count, compacted_count, clock_ms.checked_sub(age_ms))
     };
-    Ok((count_older(undo_ms + BATCH_DELAY_MS) > erased_count).then(|| count_older(undo_ms)))
+    let is_due = count_older(undo_ms + BATCH_DELAY_MS) > erased_count;
+    let retracted_count = if is_due { count_older(undo_ms) } else { erased_count };
+    Ok(rows.find_position(Position { retracted_count, ..rows.get_position() }).retracted_count)
 }
 
 /// Adds `current` to the file unless it has that `purged_count`. Returns the compactions that are

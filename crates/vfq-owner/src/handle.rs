@@ -178,7 +178,7 @@ pub(crate) fn get_status(context: &Context) -> Status {
         file_reports: progress.file_reports.values().cloned().collect(),
         row_loss: progress.row_loss.clone(),
         retained_version_count,
-        pins: context.handler.pins.list_statuses(counters.purged_count),
+        pins: context.handler.pins.list_statuses(),
         coordinators,
         last_error: progress.last_error.clone().or(progress.load_error.clone()),
         publication_error: progress.publication_error.clone().or(progress.load_error.clone()),

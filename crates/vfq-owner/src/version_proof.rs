@@ -40,7 +40,7 @@ pub fn prove_version<Guard>(
     };
     let commitment = match commitment {
         // Erasure spares the rows of a pin.
-        Some(commitment) if pin.is_some() || !is_erased(context, state, &commitment)? => commitment,
+        Some(commitment) if pin.is_some() || !is_erased(context, &commitment)? => commitment,
         _ => return Ok(Err(MissingReason::UnknownVersion)),
     };
     let (network, owner, schema) =
@@ -63,23 +63,30 @@ pub fn prove_version<Guard>(
                 &reserve_memory,
             )
         },
-    )?;
-    Ok(Ok(RowProof::new(scans, schema, proved)))
+    );
+    if matches!(proved, Err(OwnerError::RowCommitmentMismatch))
+        && has_erased_rows(context, &commitment, commitment.purged_count)?
+    {
+        return Ok(Err(MissingReason::UnknownVersion));
+    }
+    Ok(Ok(RowProof::new(scans, schema, proved?)))
 }
 
-/// Returns whether `commitment` holds rows whose values have been erased.
-pub fn is_erased(
+/// Returns whether a live row of `commitment` has been erased. After a reset, a root can hold erased
+/// rows as NULL together with their retractions, so only its encoding tells whether it needs those.
+pub fn is_erased(context: &Context, commitment: &Commitment) -> Result<bool, OwnerError> {
+    has_erased_rows(context, commitment, commitment.get_position().retracted_count)
+}
+
+/// Returns whether a row of `commitment` has been erased, apart from the first `purged_count` retractions.
+fn has_erased_rows(
     context: &Context,
-    state: &VerifiedOwnerState,
     commitment: &Commitment,
+    purged_count: u64,
 ) -> Result<bool, OwnerError> {
-    // After a reset, a root can hold erased rows as NULL, together with their retractions.
-    let logged_count = state.record().current_root().map_or(0, |root| root.counters.purged_count);
-    let (purged_count, appended_count) =
-        (commitment.purged_count, commitment.get_position().appended_count);
+    let appended_count = commitment.get_position().appended_count;
     let rows = context.access_rows(|store| store.create_snapshot());
-    Ok(purged_count < logged_count
-        && rows.has_erased_rows(CommittedRows { appended_count, purged_count })?)
+    Ok(rows.has_erased_rows(CommittedRows { appended_count, purged_count })?)
 }
 
 fn get_commitment(
@@ -109,5 +116,14 @@ fn recover_commitment(
         return Ok(None);
     }
     let row_log = context.access_rows(|store| store.read_row_log(0..position.appended_count))?;
-    Ok(Commitment::from_root(&root.body).filter(|_| row_log.root() == root.body.row_log_root))
+    let commitment = Commitment::from_root(&root.body);
+    let Some(commitment) = commitment.filter(|_| row_log.root() == root.body.row_log_root) else {
+        return Ok(None);
+    };
+    // The root can have any age, so an analyst must not make the owner encode it in vain.
+    let is_compacted = record
+        .current_root()
+        .is_some_and(|logged| commitment.purged_count < logged.counters.purged_count);
+    let is_erased = is_compacted && has_erased_rows(context, &commitment, commitment.purged_count)?;
+    Ok((!is_erased).then_some(commitment))
 }

@@ -43,6 +43,8 @@ struct Extension {
     target: Option<LoadDigest>,
     /// With a `target`, the first row of each attribute that the root does not commit to.
     first_rows: Vec<u64>,
+    /// See [`LoadHistory::get_legacy_change_count`]. `None` if no load depends on the rules.
+    legacy_change_count: Option<u64>,
 }
 
 /// Identifies the content of the loads up to a position.
@@ -60,9 +62,11 @@ pub struct LoadDigest {
 
 impl LoadHistory {
     /// Returns the history of a root with `loads` and `attribute_count`. If it omits confirmed
-    /// loads, `target` has those too, and `first_rows` are those of the omitted attributes.
+    /// loads, `target` has those too, and `first_rows` are those of the omitted attributes. `base`
+    /// is the previous root.
     pub fn new(
         rows: &StoredRows,
+        base: Option<&OwnerRoot>,
         loads: LoadDigest,
         attribute_count: u32,
         target: Option<LoadDigest>,
@@ -71,6 +75,12 @@ impl LoadHistory {
         let first_rows = first_rows.take(target.map_or(0, |_| MAX_FIRST_ROWS));
         let first_rows = Vec::from_iter(first_rows);
         let end = target.unwrap_or(loads).position;
+        let depends_on_rules = rows.loads.iter().any(|load| {
+            load.is_patient_deletion()
+                || load.get_declaration().is_some_and(|load| load.is_versioned)
+        });
+        let legacy_change_count =
+            depends_on_rules.then(|| base.map_or(0, Self::get_legacy_change_count));
         Self {
             rowless_count: loads.position.rowless_count,
             rowless_digest: loads.rowless_digest,
@@ -79,7 +89,12 @@ impl LoadHistory {
                 end,
                 attribute_count + first_rows.len() as u32,
             ),
-            extension: Extension { retraction_digest: loads.retraction_digest, target, first_rows },
+            extension: Extension {
+                retraction_digest: loads.retraction_digest,
+                target,
+                first_rows,
+                legacy_change_count,
+            },
         }
     }
 
@@ -88,6 +103,12 @@ impl LoadHistory {
         let (history, bytes): (Self, _) =
             postcard::take_from_bytes(&root.load_history).unwrap_or_default();
         Self { extension: decode(bytes).unwrap_or_default(), ..history }
+    }
+
+    /// Returns the change count before which the rules of format 4 reproduce the loads of `root`.
+    pub fn get_legacy_change_count(root: &OwnerRoot) -> u64 {
+        let count = Self::from_root(root).extension.legacy_change_count;
+        count.unwrap_or_else(|| LoadDigest::from_root(root).position.count_changes())
     }
 
     /// Returns the bytes for a root. The default history has none.
@@ -230,6 +251,7 @@ mod tests {
                 retraction_digest,
                 target: Some(target),
                 first_rows: vec![MAX_ROW_COUNT; MAX_FIRST_ROWS],
+                legacy_change_count: Some(3 * MAX_ROW_COUNT),
             },
         };
         assert!(history.to_bytes().len() <= MAX_LOAD_HISTORY_BYTES);

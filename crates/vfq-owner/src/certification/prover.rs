@@ -43,7 +43,7 @@ pub fn prove_spans(
         let (commitment, mut span_rows) = Commitment::from_root(first_root)
             .zip(SpanRows::new(network, first_root))
             .ok_or(InvalidListing("a root has no row commitment"))?;
-        if is_erased(context, state, &commitment)? {
+        if is_erased(context, &commitment)? {
             return Err(ErasedVersion(first_root.version));
         }
         // An earlier root can have other segments at the locations of the current ones.

@@ -17,8 +17,8 @@ use vfq_core::state::{OwnerRecord, Suspension};
 use vfq_replica::{Rejection, check_retraction_quota};
 use vfq_rows::RowBatch;
 use vfq_store::{
-    LoadHistory, LoadId, Position, Refusal, RowLoss, RowStore, SchemaVersion, StoreError,
-    StoreHost, StoredLoad, UndoOutcome,
+    CommittedRows, LoadHistory, LoadId, Position, Refusal, RowLoss, RowStore, SchemaVersion,
+    StoreError, StoreHost, StoredLoad, UndoOutcome,
 };
 use vfq_verify::VerifiedOwnerState;
 
@@ -139,6 +139,10 @@ impl StoreHost for Host<'_> {
         find_patient_key(self.rules.state.catalog().attributes())
     }
 
+    fn get_legacy_change_count(&self) -> u64 {
+        self.rules.state.record().current_root().map_or(0, LoadHistory::get_legacy_change_count)
+    }
+
     fn get_clock_ms(&self) -> u64 {
         let state = self.context.coordinators.watch_state().borrow().clone();
         state.as_ref().unwrap_or(&self.rules.state).catalog().clock_ms()
@@ -206,13 +210,14 @@ async fn retry_load<T: Send + 'static>(
 pub(crate) async fn erase_retractions(
     context: &Arc<Context>,
     count: u64,
+    pins: Vec<CommittedRows>,
 ) -> Result<(), OwnerError> {
     let (rules, load_lock) = wait_for_rules(context, true).await?;
     let runtime = Handle::current();
     let job = context.run_job(Queue::Background, move |context| {
         let _load_lock = load_lock;
         let host = Host { context, rules: &rules, runtime };
-        let result = vfq_store::erase_unpinned_rows(&host, count, &[]);
+        let result = vfq_store::erase_unpinned_rows(&host, count, &pins);
         // After a failed rename, the publisher's next step reads the file again.
         context.rows_changed.notify_one();
         Ok(result?)

@@ -9,6 +9,7 @@ mod roots;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -18,8 +19,7 @@ use vfq_core::ids::PinId;
 use vfq_protocol::proofs::MissingReason;
 
 pub use self::loading::serve_pins;
-use self::roots::PinnedRoot;
-pub use self::roots::{PinnedRoots, drop_pin};
+pub use self::roots::{PinnedRoot, PinnedRoots, drop_pin};
 use crate::segments::PinnedSegments;
 use crate::status::PinStatus;
 use crate::version::{ServedVersions, Version};
@@ -95,8 +95,8 @@ impl Pins {
         }
     }
 
-    /// Describes each pin. `purged_count` is that of the owner's latest root.
-    pub fn list_statuses(&self, purged_count: u64) -> Vec<PinStatus> {
+    /// Describes each pin.
+    pub fn list_statuses(&self) -> Vec<PinStatus> {
         let pins = self.held.lock();
         let statuses = pins.values().map(|HeldPin { root, loaded, failure, .. }| {
             let (memory_bytes, disk_bytes) = loaded.as_ref().map_or((0, 0), |(loaded, _)| {
@@ -107,7 +107,7 @@ impl Pins {
                 name: root.name.clone(),
                 version: root.root.version,
                 row_count: root.root.row_count,
-                retained_row_count: purged_count.saturating_sub(root.root.counters.purged_count),
+                retained_row_count: root.retained_row_count.load(Ordering::Relaxed),
                 is_loaded: loaded.is_some(),
                 memory_bytes,
                 disk_bytes,

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use tokio::sync::Mutex;
@@ -31,6 +32,8 @@ pub struct PinnedRoot {
     pub root: OwnerRoot,
     pub digest: Hash,
     pub reset_count: u32,
+    /// See [`PinStatus::retained_row_count`](crate::PinStatus). The erasure task updates it.
+    pub retained_row_count: AtomicU64,
 }
 
 /// The verified root at each pin, or `None` if answers at that pin exclude the owner.
@@ -63,11 +66,12 @@ impl PinnedRoots {
             }
             if let Entry::Vacant(entry) = known.entry(id) {
                 let record = fetch_record(context, state, id).await?;
-                let root = record.active_root().map(|root| PinnedRoot {
+                let root = record.select_active_root(true).map(|root| PinnedRoot {
                     name: pin.name.clone(),
                     root: root.clone(),
                     digest: root.compute_digest(state.catalog().network()),
                     reset_count: record.reset_count,
+                    retained_row_count: AtomicU64::new(0),
                 });
                 entry.insert(root.map(Arc::new));
             }

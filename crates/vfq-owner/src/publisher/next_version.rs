@@ -107,7 +107,14 @@ pub fn create_version(
         let omitted = state.record().attributes.iter().skip(attribute_count as usize);
         let first_rows = omitted.map_while(|announced| store.find_first_row(announced.attribute));
         let (rows, loads) = (store.create_snapshot(), store.build_load_digest(position, &row_log));
-        Ok::<_, OwnerError>(LoadHistory::new(&rows, loads, attribute_count, target, first_rows))
+        Ok::<_, OwnerError>(LoadHistory::new(
+            &rows,
+            base.root.as_ref(),
+            loads,
+            attribute_count,
+            target,
+            first_rows,
+        ))
     })?;
     let root = OwnerRoot {
         owner: context.identity.owner_id,

@@ -7,13 +7,15 @@ use vfq_core::encoding::encode;
 use vfq_core::entry::Action;
 use vfq_core::ids::PinId;
 use vfq_core::root::OwnerRoot;
-use vfq_owner::{OwnerHandle, PinStatus};
+use vfq_owner::{CommittedRows, OwnerHandle, PinStatus, StoredRows};
 use vfq_protocol::proofs::MissingReason;
+use vfq_protocol::row_proofs::TaskReport;
 use vfq_rows::RowBatch;
 
 use crate::coordinator::ScanResult;
 use crate::erasure::{DAY, publish_row};
 use crate::harness::*;
+use crate::restore::{add_column, announce_integer};
 use crate::retractions::{Model, start_model};
 
 struct TestPin {
@@ -106,6 +108,61 @@ async fn pin_of_an_offline_owner_survives_compaction_and_a_restore_and_delays_er
     wait_until(|| network.count_erased() == 4_330 && network.count_pin_directories() == 0).await;
     assert_eq!(list_pins(&owner), []);
     network.assert_live_rows(&model).await;
+}
+
+#[tokio::test]
+async fn pin_does_not_delay_the_erasure_of_later_rows() {
+    let mut network = Network::start();
+    network.config.undo_days = 0;
+    let (owner, mut model) = start_model(&network, 40_000).await;
+    let pin = network.create_pin("study", 90, &model);
+    model.load(&owner, generate_batch(3_000), []).await.unwrap();
+    let unpinned_root = network.get_record().root.unwrap();
+    model.retract(&owner, 39_900..43_000).await.unwrap();
+    network.wait_for_recorded_compaction().await;
+    let is_erased = |appended_count| {
+        let rows = StoredRows::open(&network.config.data_directory, None).unwrap();
+        rows.has_erased_rows(CommittedRows { appended_count, purged_count: 0 }).unwrap()
+    };
+    network.pass_time(&owner, 10 * DAY).await;
+    wait_until(|| is_erased(43_000)).await;
+    assert!(!is_erased(40_000));
+    assert_eq!(list_pins(&owner)[0].retained_row_count, 100);
+    let result = network.request_cells_of_root(&[group_by(&[])], &unpinned_root).await;
+    assert_eq!(result, Err(TaskReport::Missing(MissingReason::UnknownVersion)));
+
+    let owner = network.restore_owner(owner, &["rows"]).await;
+    network.assert_pinned_rows(&pin).await;
+    await_with_timeout(owner.drop_pin("study")).await.unwrap();
+    wait_until(|| is_erased(40_000)).await;
+    network.assert_live_rows(&model).await;
+}
+
+#[tokio::test]
+async fn roots_with_rows_that_were_erased_before_a_reset_outlive_a_compaction() {
+    let mut network = Network::start();
+    network.config.undo_days = 0;
+    let (owner, mut model) = start_model(&network, 9_000).await;
+    let id = announce_integer(&owner, "weight").await;
+    model.load(&owner, add_column(generate_batch(100), id), []).await.unwrap();
+    model.retract(&owner, 0..600).await.unwrap();
+    network.wait_for_recorded_compaction().await;
+    model.load(&owner, generate_batch(11_000), []).await.unwrap();
+    network.pass_time(&owner, 3 * DAY).await;
+    wait_until(|| network.count_erased() == 600).await;
+    let version = network.get_root().version;
+    network.submit_action(Action::ResetOwner(OWNER));
+    wait_until(|| owner.get_status().version > version && owner.get_status().is_ready).await;
+
+    publish_row(&owner, &mut model).await;
+    let (root, rows) = (network.get_root(), model.list_live_rows());
+    publish_row(&owner, &mut model).await;
+    let pin = network.create_pin("study", 90, &model);
+    assert_eq!(pin.root.counters.count_pending_retractions(), 600);
+    model.retract(&owner, 1_000..2_000).await.unwrap();
+    network.wait_for_compaction().await;
+    network.assert_proved_rows(&root, &rows).await;
+    network.assert_pinned_rows(&pin).await;
 }
 
 #[tokio::test]

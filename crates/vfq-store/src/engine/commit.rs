@@ -7,6 +7,7 @@ use super::StoreHost;
 use super::guards::list_violations;
 use super::history::History;
 use super::input::{Input, LoadInput};
+use super::legacy_rules::{disregard_opt_outs, has_legacy_rules};
 use super::lost_loads::find_spared_loads;
 use super::opt_outs::encode_patient_entries;
 use super::patient_deletion::plan_patient_deletion;
@@ -76,8 +77,13 @@ pub fn commit_load(
     check_key_columns(&source, declaration)?;
     let attribute = host.get_patient_attribute();
     let opt_outs = history.read_opt_outs(attribute, None)?;
-    let omitted = PatientColumn { rows: &input, attribute }.select_rows(&input.rows, &opt_outs)?;
-    let changes = source.compute_changes(&input, input_entries, &omitted)?;
+    let mut omitted =
+        PatientColumn { rows: &input, attribute }.select_rows(&input.rows, &opt_outs)?;
+    if disregard_opt_outs(host, &history, omitted.count_members() > 0) {
+        omitted = omitted.create_empty();
+    }
+    let checks_ties = !has_legacy_rules(host, &history);
+    let changes = source.compute_changes(&input, input_entries, &omitted, checks_ties)?;
     if declaration.mode.is_none() && !declaration.has_key() && !request.is_labeled {
         check_undeclared_append(&source, &input, &changes)?;
     }
@@ -145,7 +151,8 @@ fn commit_patient_deletion(
     plan.violations.extend(spellings.violations);
     let rows = rows.list_members();
     plan.confirm_code = compute_confirm_code(id, input, &plan, &rows);
-    let writer = LoadWriter::new(host, 0, rows, !keys.is_empty());
+    let writer =
+        LoadWriter::new(host, 0, rows, !keys.is_empty() && !has_legacy_rules(host, history));
     if !should_store(&plan, request) {
         return report_plan(plan, request, writer.err());
     }

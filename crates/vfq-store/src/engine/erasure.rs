@@ -21,6 +21,7 @@ use crate::error::StoreError;
 use crate::format::block::{Block, EncodedBlock};
 use crate::format::key_entry::{MAX_BLOCK_ENTRIES, encode_key_blocks};
 use crate::format::{KeyStorage, LoadKind, LoadRecord};
+use crate::load_list::LoadEntry;
 use crate::position::Position;
 use crate::row_log::RowHasher;
 use crate::row_store::rewrite::RewrittenFile;
@@ -43,10 +44,16 @@ pub fn erase_unpinned_rows(
     if let Some(loss) = loss {
         return Err(StoreError::RowsLost(loss));
     }
-    let erased = stored.find_position(Position {
-        retracted_count: count.min(confirmed.retracted_count),
-        ..confirmed
-    });
+    let limit = Position { retracted_count: count.min(confirmed.retracted_count), ..confirmed };
+    // The last loads can still be undone if the pins hold all their rows.
+    let is_needed = |load: &&Arc<LoadEntry>| {
+        limit.covers(load.end)
+            && !load.retracted_rows.is_empty()
+            && (load.header.is_erased
+                || !stored.list_unpinned_rows(load.get_retractions(), pins).is_empty())
+    };
+    let erased =
+        stored.loads.get_chain().iter().rfind(is_needed).map(|load| load.end).unwrap_or_default();
     if erased.retracted_count < stored.get_erased_count()
         || !stored.has_reloaded_erased_rows()
             && !stored.has_erasable_rows(erased.retracted_count, pins)?

@@ -23,6 +23,8 @@ pub struct KeyJoin<'a> {
     pub input: &'a Input,
     /// The index of the source's last `replace`. `--as-of` orders each later load after it.
     pub last_replace: Option<usize>,
+    /// Without it, a record with the stored version always wins.
+    pub checks_ties: bool,
     /// Whether a load of the source has a later `--as-of`.
     pub is_late: bool,
     /// The records of patients who have opted out, if there are any.
@@ -217,7 +219,8 @@ impl KeyJoin<'_> {
         let (mode, first_index) = (declaration.get_mode(), get_index(&winners[0]));
         let stored_row = state.first().map(|entry| entry.row);
         // A deletion often has the version of the row that it deletes, so it wins a tie in any order.
-        let is_tied = mode == LoadMode::Upsert
+        let is_tied = self.checks_ties
+            && mode == LoadMode::Upsert
             && declaration.is_versioned
             && version == stored_version
             && row.is_some();

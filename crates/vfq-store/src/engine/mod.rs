@@ -14,6 +14,7 @@ mod guards;
 mod history;
 mod input;
 mod key_join;
+mod legacy_rules;
 mod lost_loads;
 mod opt_outs;
 mod patient_deletion;
@@ -57,6 +58,11 @@ pub trait StoreHost: Sync {
     /// Returns the attribute of the patient key, if the network has one.
     fn get_patient_attribute(&self) -> Option<AttributeId> {
         None
+    }
+
+    /// Returns [`crate::LoadHistory::get_legacy_change_count`] of the logged root.
+    fn get_legacy_change_count(&self) -> u64 {
+        0
     }
 
     /// Returns the registry's clock.

@@ -18,6 +18,10 @@ use crate::load_list::LoadEntry;
 const KEY_SHIFT: u32 = u128::BITS - PATIENT_KEY_BITS;
 
 impl History {
+    pub fn has_patient_lists(&self) -> bool {
+        self.list_active_loads().any(|(_, load)| load.is_patient_deletion())
+    }
+
     /// Returns the patients that are opted out, without regard to the list at `ignored_index`.
     pub fn read_opt_outs(
         &self,

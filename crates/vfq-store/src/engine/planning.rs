@@ -27,12 +27,13 @@ pub struct Changes {
 }
 
 impl SourceState<'_> {
-    /// `omitted_records` are those of patients who have opted out.
+    /// `omitted_records` are those of patients who have opted out. See [`KeyJoin::checks_ties`].
     pub fn compute_changes(
         &self,
         input: &Input,
         input_entries: Spill<KeyEntry>,
         omitted_records: &Bitmap,
+        checks_ties: bool,
     ) -> Result<Changes, StoreError> {
         let (declaration, stored) = (&input.declaration, &self.history.stored);
         let (removed_rows, range_rows) =
@@ -51,6 +52,7 @@ impl SourceState<'_> {
             load.is_some_and(|load| load.as_of_us > declaration.as_of_us)
         };
         let join = KeyJoin {
+            checks_ties,
             is_late: declaration.as_of_us.is_some() && self.loads.iter().any(is_later),
             omitted_records: Some(omitted_records).filter(|records| records.count_members() > 0),
             last_replace: self.loads.iter().copied().rfind(is_replace),

@@ -10,6 +10,7 @@ use vfq_rows::RowBatch;
 use super::StoreHost;
 use super::bitmap::Bitmap;
 use super::history::History;
+use super::legacy_rules::disregard_opt_outs;
 use super::patient_keys::{PatientColumn, PatientKeys};
 use super::writing::LoadWriter;
 use crate::error::StoreError;
@@ -35,7 +36,8 @@ pub fn undo_load(
             omitted_count: 0,
         });
     }
-    let indexes = list_reverted_loads(&history, index, cascades)?;
+    let reverts_lists = disregard_opt_outs(host, &history, history.has_patient_lists());
+    let indexes = list_reverted_loads(&history, index, cascades, reverts_lists)?;
     let added_rows = history.select_rows(|index, _| indexes.binary_search(&index).is_ok());
     let undone_rows = history.select_rows(|index, _| history.undos[index].is_some());
     let rows = select_retracted_rows(host, &history, &indexes)?;
@@ -43,8 +45,12 @@ pub fn undo_load(
     let is_copied = |&row: &u32| history.find_last_copy(row) != row;
     rows.list_members().into_iter().filter(is_copied).for_each(|row| rows.remove(row));
     let attribute = host.get_patient_attribute();
-    let omitted_rows = PatientColumn { rows: &history.stored, attribute }
-        .select_rows(&rows, &history.read_opt_outs(attribute, Some(index))?)?;
+    let opt_outs = match reverts_lists {
+        true => PatientKeys::default(),
+        false => history.read_opt_outs(attribute, Some(index))?,
+    };
+    let omitted_rows =
+        PatientColumn { rows: &history.stored, attribute }.select_rows(&rows, &opt_outs)?;
     let restored_rows = rows.subtract(&omitted_rows).list_members();
 
     let retracted_rows = added_rows.intersect(&history.live_rows).list_members();
@@ -96,7 +102,10 @@ pub fn clear_rows(
     expected_row_count: u64,
 ) -> Result<UndoOutcome, StoreError> {
     let history = History::new(host.access_store(|store| store.create_snapshot()));
-    let loads = history.list_active_loads().filter(|(_, load)| !load.is_patient_deletion());
+    let reverts_lists = disregard_opt_outs(host, &history, history.has_patient_lists());
+    let loads = history
+        .list_active_loads()
+        .filter(|(_, load)| reverts_lists || !load.is_patient_deletion());
     let indexes = Vec::from_iter(loads.map(|(index, _)| index));
     let row_count = history.live_rows.count_members();
     if let Some(index) = history.find_last_clear().filter(|_| indexes.is_empty() && row_count == 0)
@@ -131,11 +140,12 @@ fn commit_undo(
 }
 
 /// Returns `index`, and the later loads of its source from the first that may depend on it. A patient
-/// list belongs to every source.
+/// list belongs to every source. With `reverts_lists`, all loads from the first later list follow too.
 fn list_reverted_loads(
     history: &History,
     index: usize,
     cascades: bool,
+    reverts_lists: bool,
 ) -> Result<Vec<usize>, Refusal> {
     let load = history.get_load(index);
     if load.lifts_opt_outs() {
@@ -149,7 +159,15 @@ fn list_reverted_loads(
     });
     let dependents =
         later_loads.skip_while(|(_, other)| load.is_keyless_append() && other.is_independent());
-    let indexes = Vec::from_iter([index].into_iter().chain(dependents.map(|(index, _)| index)));
+    let mut indexes = Vec::from_iter([index].into_iter().chain(dependents.map(|(index, _)| index)));
+    if reverts_lists && (!load.is_keyless_append() || indexes.len() > 1) {
+        let later_loads = history
+            .list_active_loads()
+            .skip_while(|&(other, load)| other < index || !load.is_patient_deletion());
+        indexes.extend(later_loads.map(|(other, _)| other));
+        indexes.sort_unstable();
+        indexes.dedup();
+    }
     for &index in &indexes {
         let (load, number) = (history.get_load(index), index as u64 + 1);
         if load.get_declaration().is_none() && !load.is_keyless_append() {

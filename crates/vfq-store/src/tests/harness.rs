@@ -31,6 +31,7 @@ pub struct Site {
     pub disk: Arc<CrashingDisk>,
     pub store: Mutex<RowStore>,
     pub hasher: RowHasher,
+    pub legacy_change_count: u64,
     /// The loads that the registry holds.
     pub logged: LoadDigest,
     pub reset_count: u32,
@@ -85,6 +86,10 @@ impl StoreHost for Site {
         Some(PATIENT_ATTRIBUTE)
     }
 
+    fn get_legacy_change_count(&self) -> u64 {
+        self.legacy_change_count
+    }
+
     fn get_clock_ms(&self) -> u64 {
         1
     }
@@ -102,7 +107,8 @@ impl Site {
         let store = RowStore::open(disk.clone(), directory.path(), None, hasher).unwrap().into();
         let index = LoadIndex::read(&directory.path().join("rows")).unwrap();
         let (logged, reset_count) = (LoadDigest::default(), index.reset_count.unwrap_or(0));
-        let mut site = Self { directory, disk, store, hasher, logged, reset_count };
+        let mut site =
+            Self { directory, disk, store, hasher, legacy_change_count: 0, logged, reset_count };
         site.publish();
         site
     }

@@ -149,6 +149,37 @@ fn list_without_entries_holds_for_the_patients_of_its_rows_across_an_erasure() {
     assert_eq!(list_patients(&site), [2, 3, 4]);
 }
 
+#[test]
+fn recovery_repeats_earlier_loads_by_their_own_rules() {
+    let mut site = Site::new();
+    let versioned = |mode, as_of_us| Declaration {
+        is_versioned: true,
+        ..declare_source("a", mode, true, as_of_us)
+    };
+    let record = LoadBatch { versions: vec![[2, 0]], ..build_keyed(&build_patient_rows(&[7]), 0) };
+    let loads = [
+        (declare(Replace, false, 1), build_keyless(&build_patient_rows(&[1, 2]))),
+        (declare_list(Delete), build_list(&[9])),
+        (declare_list(Delete), build_list(&[1])),
+        (declare(Replace, false, 2), build_keyless(&build_patient_rows(&[1, 2]))),
+        (versioned(Delete, 1), record.clone()),
+        (versioned(Upsert, 2), record),
+    ];
+    site.legacy_change_count = u64::MAX;
+    loads.iter().for_each(|(declaration, batch)| _ = site.store_batch(declaration, batch));
+    let position = site.get_snapshot().get_position();
+    assert_eq!((list_patients(&site), position.rowless_count), (vec![1, 2, 7], 1));
+    site.legacy_change_count = position.count_changes();
+    let last_load = (declare(Replace, false, 3), build_keyless(&build_patient_rows(&[1, 2])));
+    site.store_batch(&last_load.0, &last_load.1);
+
+    assert!(site.restore_file(&[]).is_some());
+    for (declaration, batch) in loads.iter().chain([&last_load]) {
+        assert!(matches!(site.load(declaration, batch), Ok(LoadOutcome::Stored(..))));
+    }
+    assert_eq!((site.restart(), list_patients(&site)), (None, vec![2, 7]));
+}
+
 /// The key of an identifier, the key of its bare form, and its case. A plain number has the case 0.
 type Identifier = (i64, i64, u32);
 

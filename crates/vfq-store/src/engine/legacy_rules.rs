@@ -1,0 +1,21 @@
+//! The rules by which releases of format 4 stored loads. A recovery must repeat those loads exactly.
+//!
+//! An opt-out then held against no later load or undo, and the last load won every tie of versions.
+
+use super::StoreHost;
+use super::history::History;
+
+/// Returns whether the next load repeats one that was stored by those rules.
+pub fn has_legacy_rules(host: &impl StoreHost, history: &History) -> bool {
+    history.stored.get_position().count_changes() < host.get_legacy_change_count()
+}
+
+/// Returns whether the next load `has_opt_outs`, and those rules disregard them. Its input may not be
+/// the original one, so only a logged root can publish it then.
+pub fn disregard_opt_outs(host: &impl StoreHost, history: &History, has_opt_outs: bool) -> bool {
+    let is_disregarded = has_opt_outs && has_legacy_rules(host, history);
+    if is_disregarded {
+        host.access_store(|store| store.require_verification());
+    }
+    is_disregarded
+}
