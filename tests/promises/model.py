@@ -24,25 +24,28 @@ class OwnerRows:
     """One owner's live rows by key. Its state number counts the operations applied so far."""
 
     def __init__(self):
-        self.rows, self.undo_stack = {}, []
+        self.rows, self.opt_outs, self.undo_stack = {}, set(), []
 
     def apply_operation(self, operation):
         """Returns the new row of each changed key, or None for a deleted one."""
         mode, rows = operation["mode"], operation.get("rows", [])
         if mode == "announce":
             return {}
+        earlier_opt_outs = self.opt_outs
         if mode == "undo":
-            changes = self.undo_stack.pop()
+            changes, self.opt_outs = self.undo_stack.pop()
         elif mode == "delete":
             changes = dict.fromkeys(row["id"] for row in rows)
         elif mode == "delete-patients":
             patients = {row["patient_id"] for row in rows}
+            self.opt_outs = self.opt_outs | patients
             changes = {key: None for key, row in self.rows.items() if row["patient_id"] in patients}
         else:
             keys = self.list_keys(operation["month"]) if mode == "replace" else []
+            rows = [row for row in rows if row["patient_id"] not in self.opt_outs]
             changes = dict.fromkeys(keys) | {row["id"]: row for row in rows}
         if mode != "undo":
-            self.undo_stack.append({key: self.rows.get(key) for key in changes})
+            self.undo_stack.append(({key: self.rows.get(key) for key in changes}, earlier_opt_outs))
         for key, row in changes.items():
             self.rows.pop(key, None)
             if row:

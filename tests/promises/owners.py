@@ -42,6 +42,9 @@ class OwnerClient:
             "weight": rng.randrange(300) if "weight" in self.attributes else "",
         }
         row = {name: value if rng.random() > 0.03 else "" for name, value in values.items()}
+        # Omitted rows could leave the row count unchanged, so only appends have them.
+        while row["patient_id"] in self.model.opt_outs:
+            row["patient_id"] += 1
         key = key or f"K{self.key_count}"
         return {"id": key, "service_date": f"{month}-{rng.randint(1, 28):02}", **row}
 
@@ -67,7 +70,10 @@ class OwnerClient:
             kept_rows = [rows[key] for key in self.model.list_keys(month)[1:]]
             new_rows = [self.generate_row(month=month) for _ in range(2)]
             return {"mode": mode, "month": month, "rows": kept_rows + new_rows}
-        return {"mode": "append", "rows": [self.generate_row() for _ in range(size)]}
+        new_rows = [self.generate_row() for _ in range(size)]
+        if self.model.opt_outs:
+            new_rows.append(self.generate_row() | {"patient_id": min(self.model.opt_outs)})
+        return {"mode": "append", "rows": new_rows}
 
     def build_arguments(self, operation, state):
         mode = operation["mode"]
