@@ -263,7 +263,7 @@ fn build_report(
         let name = state.catalog().attributes()[id.index()].name.clone();
         (name, owners.count_predating_rows(state, id))
     });
-    let mut warnings = warnings::list_code_warnings(&statement.query, state.catalog().attributes());
+    let mut warnings = warnings::list_warnings(statement, state);
     if min_cell_count > Some(1)
         && !table::counts_patients(statement)
         && find_patient_key(state.catalog().attributes()).is_some()

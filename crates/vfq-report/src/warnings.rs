@@ -2,9 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use vfq_core::format_version::FormatVersion;
+use vfq_core::predicate::Predicate;
 use vfq_core::schema::{Attribute, CodeSystem, ValueType};
 use vfq_core::value_set::ValueSet;
-use vfq_plan::query::{ColumnUse, HavingColumn, Query, QueryColumn, ScalarFunction, Term};
+use vfq_plan::list_corrections;
+use vfq_plan::query::{
+    ColumnUse, Formula, HavingColumn, Operation, OuterColumn, Query, QueryColumn, ScalarFunction,
+    Term,
+};
+use vfq_verify::VerifiedState;
+use vfq_verify::answer::StatementSummary;
 
 /// The most codes that one warning names.
 const MAX_NAMED_CODES: usize = 20;
@@ -13,9 +21,22 @@ const ICD_CATEGORY_LENGTH: usize = 3;
 /// The length of an ATC substance, such as `A10BA02`, which has no subcodes.
 const ATC_SUBSTANCE_LENGTH: usize = 7;
 
+/// Returns the warnings that follow from the text of `statement`, which was answered at `state`.
+pub(crate) fn list_warnings(statement: &StatementSummary, state: &VerifiedState) -> Vec<String> {
+    let (query, plan) = (&statement.query, &statement.statement.plan);
+    let mut warnings = list_code_warnings(query, state.state().catalog().attributes());
+    // This release answers only in the current format, so an earlier release has shown this answer.
+    if state.current_catalog().format_version() < FormatVersion::V5 {
+        let corrections = list_corrections(query, plan, state.state()).into_iter();
+        warnings
+            .extend(corrections.map(|fault| format!("the release that saved this answer {fault}")));
+    }
+    warnings
+}
+
 /// Returns a warning for each attribute in which a condition of `query` treats a code differently
 /// from its subcodes, as `= 'E11'` and `BETWEEN 'J09' AND 'J18'` do.
-pub(crate) fn list_code_warnings(query: &Query, schema: &[Attribute]) -> Vec<String> {
+fn list_code_warnings(query: &Query, schema: &[Attribute]) -> Vec<String> {
     let mut codes = BTreeMap::<_, BTreeSet<String>>::new();
     let mut check_set = |column: QueryColumn, set: &ValueSet| {
         if let Some(attribute) = column
@@ -37,10 +58,20 @@ pub(crate) fn list_code_warnings(query: &Query, schema: &[Attribute]) -> Vec<Str
             check_set(column, set);
         }
     }
-    let outer_conditions = (1..).zip(&query.outer_selects);
-    let outer_conditions = outer_conditions
-        .flat_map(|(depth, outer)| [(depth, &outer.filter), (depth, &outer.having)]);
-    for (depth, condition) in outer_conditions.chain([(0, &query.having)]) {
+    let mut conditions = vec![(0, &query.having)];
+    conditions.extend(list_case_conditions(&query.formulas).map(|condition| (0, condition)));
+    for (depth, outer) in (1..).zip(&query.outer_selects) {
+        let filters = outer.columns.iter().filter_map(|column| match column {
+            OuterColumn::Aggregate(aggregate) | OuterColumn::Window(aggregate, _) => {
+                Some(&aggregate.filter)
+            }
+            OuterColumn::Input(_) => None,
+        });
+        let clauses = [&outer.filter, &outer.having].into_iter().chain(filters);
+        let clauses = clauses.chain(list_case_conditions(&outer.formulas));
+        conditions.extend(clauses.map(|condition| (depth, condition)));
+    }
+    for (depth, condition) in conditions {
         condition.visit_sets(&mut |column, set| {
             if let HavingColumn::Value(term) = column
                 && let Some(Term::Key(index)) = query.find_origin(depth, term)
@@ -52,6 +83,14 @@ pub(crate) fn list_code_warnings(query: &Query, schema: &[Attribute]) -> Vec<Str
         });
     }
     codes.into_iter().map(|(name, codes)| describe_split_codes(name, &codes)).collect()
+}
+
+fn list_case_conditions(formulas: &[Formula]) -> impl Iterator<Item = &Predicate<HavingColumn>> {
+    let branches = formulas.iter().flat_map(|formula| match &formula.operation {
+        Operation::Case(branches) => &branches[..],
+        _ => &[],
+    });
+    branches.map(|branch| &branch.0)
 }
 
 /// Iterates over the codes that are on one side of `set`, and all of whose subcodes on the other.
@@ -96,7 +135,7 @@ mod tests {
 
     use super::*;
 
-    fn list_warnings(clauses: &str) -> Vec<String> {
+    fn list_clause_warnings(clauses: &str) -> Vec<String> {
         let (sql, schema) = (format!("SELECT COUNT(*) {clauses}"), build_base_schema());
         list_code_warnings(&vfq_sql::parse_query(&sql, &schema).unwrap(), &schema)
     }
@@ -115,8 +154,16 @@ mod tests {
             ("FILTER (WHERE diagnosis_code = 'E11') FROM records", "E11"),
             ("FROM records GROUP BY CASE WHEN diagnosis_code <= 'J18' THEN 1 END", "J18"),
             ("FROM records GROUP BY diagnosis_code HAVING diagnosis_code = 'E11'", "E11"),
+            (
+                "FILTER (WHERE code = 'E11') FROM (SELECT diagnosis_code AS code FROM records GROUP BY 1)",
+                "E11",
+            ),
+            (
+                "FROM (SELECT diagnosis_code AS code FROM records GROUP BY 1) GROUP BY code <= 'J18'",
+                "J18",
+            ),
         ] {
-            let warnings = list_warnings(clauses);
+            let warnings = list_clause_warnings(clauses);
             let is_named = |text: &String| text.contains(&format!("subcodes of {expected} are"));
             assert!(warnings.len() == 1 && is_named(&warnings[0]), "{clauses}: {warnings:?}");
         }
@@ -135,7 +182,7 @@ mod tests {
             "drug_code = 'A10BA02' AND sex = 'F'",
         ] {
             assert_eq!(
-                list_warnings(&format!("FROM records WHERE {condition}")),
+                list_clause_warnings(&format!("FROM records WHERE {condition}")),
                 [""; 0],
                 "{condition}"
             );

@@ -12,7 +12,8 @@ use vfq_plan::table::CellType;
 use super::call::Call;
 use super::condition::{ConditionScope, Test, is_condition};
 use super::error::{Diagnostic, Translation};
-use super::literal::Literal;
+use super::formula::parse_number_type;
+use super::literal::{Literal, split_cast};
 use super::scalar::{Scope, strip_parentheses};
 
 type Branch = (Predicate<QueryColumn>, GroupExpression);
@@ -40,12 +41,12 @@ impl Scope<'_> {
                 let branches = conditions.iter().map(|CaseWhen { condition, result }| {
                     Ok((
                         self.translate_when(operand.as_deref(), condition)?,
-                        self.resolve_result(result)?,
+                        self.resolve_branch(result)?,
                     ))
                 });
                 let otherwise = else_result
                     .iter()
-                    .map(|result| Ok((Predicate::TRUE, self.resolve_result(result)?)));
+                    .map(|result| Ok((Predicate::TRUE, self.resolve_branch(result)?)));
                 branches.chain(otherwise).collect::<Translation<_>>()?
             }
             Expr::Function(function)
@@ -97,6 +98,20 @@ impl Scope<'_> {
             scalar => return self.resolve_scalar(scalar).map(GroupExpression::Scalar),
         };
         self.build_case(syntax, branches)
+    }
+
+    /// Resolves a result of `CASE`. In a cohort, that can be a literal or a placeholder that is cast
+    /// to an integer, as drivers send the 1 and the 0 of a flag.
+    fn resolve_branch(&self, syntax: &Expr) -> Translation<GroupExpression> {
+        if self.patients.is_some()
+            && let Some((_, _, data_type)) = split_cast(syntax)
+            && let Some((CellType::Integer, _)) = parse_number_type(data_type)
+            && let Some(literal) = self.parse_argument(syntax, CellType::Integer)?
+            && let Some((value, _)) = literal.to_value()
+        {
+            return Ok(GroupExpression::Constant(value, CellType::Integer));
+        }
+        self.resolve_result(syntax)
     }
 
     fn build_case(&self, syntax: &Expr, mut branches: Vec<Branch>) -> Translation<GroupExpression> {

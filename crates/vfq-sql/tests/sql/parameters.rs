@@ -158,10 +158,22 @@ fn describes_placeholders_in_windows_groups_by_patient_and_round() {
         FROM records GROUP BY 1) u USING (patient_id) WHERE service_date BETWEEN day + $1 AND day + $2::INTEGER";
     let years = "SELECT COUNT(*) FROM (SELECT patient_id FROM records WHERE service_date BETWEEN $1 \
         AND $2 GROUP BY patient_id, YEAR(service_date) HAVING COUNT(*) > 1) t";
+    let flag = "SELECT SUM(f) FROM (SELECT MAX(CASE WHEN sex = 'F' THEN $1::INTEGER ELSE $2::INTEGER END) \
+        AS f FROM records GROUP BY patient_id) t";
+    let with_literals = |one, zero| {
+        parse_query(&flag.replace("$1::INTEGER", one).replace("$2::INTEGER", zero), &schema)
+    };
+    assert_eq!(
+        with_literals("1::INTEGER", "0::INTEGER").unwrap(),
+        with_literals("1", "0").unwrap()
+    );
     let rounding = "SELECT ROUND(AVG(age), $1), ROUND(SUM(dispense_amount), $2) FROM records";
-    for (sql, expected) in
-        [(window, CellType::Integer), (years, CellType::Date), (rounding, CellType::Integer)]
-    {
+    for (sql, expected) in [
+        (window, CellType::Integer),
+        (flag, CellType::Integer),
+        (years, CellType::Date),
+        (rounding, CellType::Integer),
+    ] {
         let types = describe_query(sql, &schema).expect(sql).parameter_types;
         assert_eq!(
             Vec::from_iter(types.values().map(|found| found.cell_type)),

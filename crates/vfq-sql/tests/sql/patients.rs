@@ -267,3 +267,17 @@ fn intersection_of_two_owners_checks_their_unkeyed_rows() {
         INTERSECT SELECT patient_id FROM records WHERE owner_id = 1)";
     assert!(!parse_query(sql, &schema).unwrap().patients.unwrap().keyed_filter.is_false());
 }
+
+#[test]
+fn refinement_that_isolates_a_day_of_a_cohort_is_refused() {
+    let mut network = Network::new(1);
+    let key = Attribute::new("patient_id", ValueType::PatientKey);
+    network.registry.announce_attribute(OwnerId(0), key).unwrap();
+    let query = network.parse_query(&format!(
+        "SELECT MIN(service_date) FROM records WHERE service_date >= '2024-01-01' AND patient_id IN {DIABETICS}"
+    ));
+    check_plan(&query, Plan::OnDemand, network.registry.state()).unwrap();
+    let days = vfq_plan::Resolution::Ranges((19_800..19_830).collect());
+    let error = check_plan(&query, Plan::Refined(vec![days]), network.registry.state());
+    assert!(error.unwrap_err().to_string().contains("single day"));
+}

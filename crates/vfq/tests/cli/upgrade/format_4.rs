@@ -27,6 +27,39 @@ fn files_of_format_4_keep_their_values() {
 }
 
 #[test]
+fn wrong_tables_of_format_4_are_rejected_or_corrected() {
+    let verify_file = |name: &str| {
+        let [trust, path] = ["trust.toml", &format!("{name}.vfq")]
+            .map(|name| get_fixture_path("answers-v4").join(name).display().to_string());
+        run_vfq(["verify", "--format", "json", "--trust", &trust, &path])
+    };
+    // The release printed 0, NULL and 27.99 for the first three.
+    for (name, expected, expected_warning) in [
+        ("subtraction", json!(30), Some("twice")),
+        ("lowercase-literal", json!(30), Some("normalize")),
+        ("quantile", json!("28.00"), Some("QUANTILE_CONT")),
+        ("stored-literal", json!(30), None),
+        ("one-index-date", json!(30), None),
+    ] {
+        let report = verify_file(name).assert_success().parse_json();
+        assert_eq!(report["rows"], json!([[expected]]), "{name}");
+        match expected_warning {
+            Some(text) => assert!(report["warnings"].to_string().contains(text), "{report}"),
+            None => assert_eq!(report["warnings"], Value::Null, "{name}"),
+        }
+    }
+    for (name, expected) in [
+        ("alias", "row proof"),
+        ("distinct-sum", "SUM"),
+        ("second-index-date", "second index date"),
+    ] {
+        let output = verify_file(name);
+        assert!(output.stdout.is_empty() && output.stderr.contains(expected), "{name}: {output:?}");
+        assert!(output.stderr.contains("verification failed"), "{name}: {output:?}");
+    }
+}
+
+#[test]
 fn network_of_format_4_opens_whole_and_keeps_one_history() {
     let mut ports = PortAllocator::default();
     let cluster = start_released_registry(FIXTURE, FIRST_PORT, &mut ports);
