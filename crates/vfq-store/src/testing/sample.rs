@@ -11,8 +11,8 @@ use vfq_files::disk::LocalDisk;
 
 use super::{Model, Operation};
 use crate::{
-    LoadInput, Position, RowHasher, RowStore, StoreError, StoreHost, assign_loads, commit_load,
-    undo_load,
+    LoadInput, PatientSpelling, Position, RowHasher, RowStore, StoreError, StoreHost, assign_loads,
+    commit_load, undo_load,
 };
 
 struct UnlimitedHost(Mutex<RowStore>);
@@ -54,14 +54,18 @@ pub fn run_sample_operations(
         host.0.lock().begin_load(false)?;
         let result = match operation {
             Operation::Undo { number, cascades } => undo_load(&host, number, cascades).map(drop),
-            Operation::Load(load) => {
-                LoadInput::new(load.declaration.clone(), Vec::new(), hasher, directory).and_then(
-                    |input| {
-                        input.add_batch(0, &load.build_batches(usize::MAX)[0])?;
-                        commit_load(&host, input, &load.build_request(None)).map(drop)
-                    },
-                )
-            }
+            Operation::Load(load) => LoadInput::new(
+                load.declaration.clone(),
+                Vec::new(),
+                hasher,
+                directory,
+            )
+            .and_then(|input| {
+                let mut batch = load.build_batches(usize::MAX).swap_remove(0);
+                batch.spellings.push(PatientSpelling { key: 1, bare_hash: seed, case_hash: 1 });
+                input.add_batch(0, &batch)?;
+                commit_load(&host, input, &load.build_request(None)).map(drop)
+            }),
         };
         if !matches!(result, Err(StoreError::Refused(_))) {
             result?;
