@@ -46,6 +46,17 @@ def test_settings_follow_transactions(connection, statements, expected):
     assert connection.execute(f"SHOW {SETTING}").fetchone() == (expected,)
 
 
+def test_driver_that_undoes_only_a_failed_statement_keeps_the_settings(connection):
+    """psqlODBC, and JDBC with `autosave`, return to their savepoint only from a failed state."""
+    connection.execute(f"BEGIN; SET {SETTING} = 20; SAVEPOINT statement")
+    with pytest.raises(psycopg.errors.SyntaxError):
+        connection.execute(FAILING_SQL)
+    if connection.info.transaction_status == psycopg.pq.TransactionStatus.INERROR:
+        connection.execute("ROLLBACK TO statement")
+    connection.execute("COMMIT")
+    assert connection.execute(f"SHOW {SETTING}").fetchone() == ("20",)
+
+
 @pytest.mark.parametrize(
     ("prelude", "statement", "expected"),
     [

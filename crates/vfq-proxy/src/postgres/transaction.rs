@@ -43,8 +43,14 @@ impl Transaction {
         &self.current.effective
     }
 
+    /// Drivers that undo only a failed statement roll back to their savepoint when they see `Error`.
     pub fn status(&self) -> TransactionStatus {
-        self.status
+        match self.status {
+            TransactionStatus::Transaction if self.has_last_statement_failed => {
+                TransactionStatus::Error
+            }
+            status => status,
+        }
     }
 
     /// Applies `change` until the end of the transaction, and unless `is_local`, beyond its commit.
