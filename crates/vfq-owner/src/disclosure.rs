@@ -8,6 +8,7 @@ use vfq_core::entry::DisclosureLimit;
 use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::RowScan;
 use vfq_core::schema::Attribute;
+use vfq_core::value_set::ValueSet;
 
 /// Which scans an owner answers and proves.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,13 +45,25 @@ impl DisclosurePolicy {
             let mut attributes =
                 BTreeSet::from_iter(scan.list_filters().flat_map(Predicate::columns));
             attributes.extend(scan.groups.iter().map(|group| group.attribute));
-            attributes.len()
+            attributes.len() - usize::from(has_measure_test(scan))
         };
         self.max_attributes.is_none_or(|max_attributes| count_attributes() <= max_attributes)
             && (self.allow_cohorts || !has_cohort(scan))
             && (self.allow_single_day || !narrows_to(scan, schema, SINGLE_DAY))
             && (self.allow_single_age || !narrows_to(scan, schema, SINGLE_AGE))
     }
+}
+
+/// Returns whether `scan` counts the patients who have a value of an attribute that it reads for
+/// nothing else. That test takes the place of a measure, which a patient scan cannot have.
+fn has_measure_test(scan: &RowScan) -> bool {
+    let conditions = scan.filter.conjuncts();
+    let is_measure_test = |condition: &Predicate<_>| {
+        matches!(condition, Predicate::In(id, set) if *set == ValueSet::non_null()
+            && scan.groups.iter().all(|group| group.attribute != *id)
+            && conditions.iter().filter(|other| other.columns().contains(id)).count() == 1)
+    };
+    scan.patients.is_some() && !has_cohort(scan) && conditions.iter().any(is_measure_test)
 }
 
 impl Default for DisclosurePolicy {
@@ -71,8 +84,7 @@ mod tests {
     use vfq_core::base_schema::{AGE, DISPENSE_AMOUNT, SERVICE_DATE, SEX, build_base_schema};
     use vfq_core::ids::AttributeId;
     use vfq_core::level::Level;
-    use vfq_core::row_scan::{Partition, RowGrouping};
-    use vfq_core::value_set::ValueSet;
+    use vfq_core::row_scan::{Partition, PatientScan, RowGrouping};
 
     use super::*;
 
@@ -103,6 +115,25 @@ mod tests {
             let groups = vec![RowGrouping { attribute, partition: Partition::Level(level) }];
             let scan = RowScan { groups, measures: vec![DISPENSE_AMOUNT], filter, patients: None };
             assert_eq!(policies.map(|policy| is_allowed(policy, &scan)), expected, "{scan:?}");
+        }
+    }
+
+    #[test]
+    fn patients_with_a_value_count_as_its_measure_does() {
+        let policy = DisclosurePolicy { max_attributes: Some(1), ..DisclosurePolicy::default() };
+        let women = Predicate::In(SEX, ValueSet::single("F".into()));
+        let require_value = |id| Predicate::In(id, ValueSet::non_null());
+        let positive_amounts = Predicate::In(DISPENSE_AMOUNT, ValueSet::range(1.into(), None));
+        for (conditions, expected) in [
+            (vec![require_value(DISPENSE_AMOUNT)], true),
+            (vec![require_value(DISPENSE_AMOUNT), require_value(AGE)], false),
+            (vec![positive_amounts], false),
+        ] {
+            let filter = Predicate::and(conditions.into_iter().chain([women.clone()]));
+            let mut scan = RowScan::new(filter, Vec::new(), Vec::new());
+            assert!(!is_allowed(policy, &scan), "{scan:?}");
+            scan.patients = Some(Box::new(PatientScan::default()));
+            assert_eq!(is_allowed(policy, &scan), expected, "{scan:?}");
         }
     }
 
