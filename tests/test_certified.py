@@ -43,7 +43,12 @@ def test_python_says_when_certification_changes_a_value(certifying, tmp_path):
         [pending] = vfq.verify(path, certifying.trust)
         with pytest.raises(vfq.UsageError, match=r"Session\.finalize"):
             pending.finalize()
+        masked_path = tmp_path / "masked.vfq"
+        masked_path.write_bytes(path.read_bytes())
         [certified] = session.finalize(path, timeout=TIMEOUT_SECONDS, on_progress=progress.append)
+        with vfq.connect(certifying.config, min_cell_count=10**6) as masked_session:
+            masked_session.finalize(masked_path, timeout=TIMEOUT_SECONDS)
+        assert vfq.verify(masked_path, certifying.trust)[0].rows == [(None,)]
         assert (certified.rows, certified.assurance) == (count.rows, "certified")
         assert progress[-1].fraction == 1
         with pytest.raises(vfq.UsageError, match="16 alternatives"):

@@ -96,8 +96,9 @@ impl Session {
         on_progress: Bound<'_, PyAny>,
     ) -> PyResult<Answer> {
         let (session, timeout) = (self.get_open_session()?, parse_optional_timeout(timeout)?);
+        let min_cell_count = parse_settings(options.clone())?.min_cell_count;
         fetch_answer(python, options, &on_progress, |options| async move {
-            session.finalize_file(&path, None, timeout, options.on_progress).await
+            session.finalize_file(&path, min_cell_count, timeout, options.on_progress).await
         })
     }
 

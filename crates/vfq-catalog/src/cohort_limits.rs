@@ -7,13 +7,16 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use vfq_core::base_schema::AGE;
+use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::{Partition, PatientAggregate, RowGrouping, RowScan, Window};
 use vfq_core::schema::{Attribute, CodeSystem, Domain, ValueType};
 use vfq_core::value_set::ValueSet;
 
-use crate::narrowing::{SINGLE_AGE, SINGLE_DAY, get_flag, list_ranges, narrows_to};
+use crate::narrowing::{SINGLE_AGE, SINGLE_DAY, find_partition, get_flag, list_ranges, narrows_to};
+
+type Filter = Predicate<AttributeId>;
 
 const MAX_GROUPING_COUNT: usize = 2;
 const MIN_WINDOW_DAYS: i64 = 7;
@@ -85,9 +88,10 @@ pub(crate) fn check_cohort(scan: &RowScan, schema: &[Attribute]) -> Result<(), C
         });
     let is_index_day = patients.window == Some(Window { first_day: 0, last_day: 0 });
     let outer_window = patients.window.filter(|_| !(reads_index_rows && is_index_day));
-    let windows =
-        patients.subqueries.iter().filter_map(|subquery| subquery.window).chain(outer_window);
-    let day_counts = windows.map(|window| window.last_day - window.first_day + 1);
+    let windows = (patients.subqueries.iter())
+        .filter_map(|subquery| Some((&subquery.filter, subquery.window?)))
+        .chain(outer_window.map(|window| (&scan.filter, window)));
+    let day_counts = list_day_counts(&Vec::from_iter(windows)).into_iter();
     if let Some(day_count) = day_counts.min().filter(|&day_count| day_count < MIN_WINDOW_DAYS) {
         return Err(CohortError::ShortWindow { day_count });
     }
@@ -99,6 +103,33 @@ pub(crate) fn check_cohort(scan: &RowScan, schema: &[Attribute]) -> Result<(), C
         _ if !is_index_day && lists_history(scan, schema) => Err(CohortError::DatedCodes),
         _ => Ok(()),
     }
+}
+
+/// Returns the length of each window, and of the intersection and the difference of two windows on
+/// the same rows. That is how a range of a second `MIN(service_date)` is spelled.
+fn list_day_counts(windows: &[(&Filter, Window)]) -> Vec<i64> {
+    let mut day_counts = Vec::new();
+    for (filter, window) in windows {
+        let day_count = window.last_day - window.first_day + 1;
+        day_counts.push(day_count);
+        for (_, other) in windows.iter().filter(|other| have_same_rows(filter, other.0)) {
+            let common_count =
+                window.last_day.min(other.last_day) - window.first_day.max(other.first_day) + 1;
+            let parts = [common_count, day_count - common_count];
+            day_counts.extend(parts.into_iter().filter(|&count| common_count > 0 && count > 0));
+        }
+    }
+    day_counts
+}
+
+/// Returns whether two filters are equal, or overlap and one tests every attribute of the other.
+fn have_same_rows(left: &Filter, right: &Filter) -> bool {
+    let [left_columns, right_columns] = [left, right].map(Predicate::columns);
+    let is_refinement = |part: &BTreeSet<_>, whole| !part.is_empty() && part.is_subset(whole);
+    left == right
+        || (is_refinement(&left_columns, &right_columns)
+            || is_refinement(&right_columns, &left_columns))
+            && !Predicate::and([left.clone(), right.clone()]).is_false()
 }
 
 fn count_classes(partition: &Partition) -> Option<usize> {
@@ -134,7 +165,8 @@ fn lists_history(scan: &RowScan, schema: &[Attribute]) -> bool {
 }
 
 /// Returns whether one filter of `scan`, or the intersection or the difference of two, leaves a
-/// single value of an attribute with `flag`. That is how `MIN(service_date) = day` is spelled.
+/// single value of an attribute with `flag`. That is how `MIN(service_date) = day` is spelled. So does
+/// a subquery that leaves a single value in one of the groups of its own rows.
 fn isolates_value(scan: &RowScan, schema: &[Attribute], flag: u8) -> bool {
     // The last band stands for all the oldest people, although it has one age.
     let has_age_bands = scan.groups.iter().any(|grouping| {
@@ -152,6 +184,20 @@ fn isolates_value(scan: &RowScan, schema: &[Attribute], flag: u8) -> bool {
     let outer = RowScan::new(filters[0].clone(), scan.groups.clone(), Vec::new());
     let subqueries =
         filters[1..].iter().map(|filter| RowScan::new(filter.clone(), Vec::new(), Vec::new()));
+    let splits_group = |id, filter: &Filter| {
+        let [outer_rows, rows] = [&scan.filter, filter].map(|filter| {
+            let keep_test = |other, set: &ValueSet| Predicate::In(other, set.clone());
+            filter.substitute(&mut |other, set| {
+                Some(if other == id { Predicate::TRUE } else { keep_test(other, set) })
+            })
+        });
+        let set = filter.project(id);
+        outer_rows.zip(rows).is_some_and(|(outer_rows, rows)| have_same_rows(&outer_rows, &rows))
+            && [set.complement(), set].into_iter().any(|set| {
+                let filter = Predicate::and([filters[0].clone(), Predicate::in_set(id, set)]);
+                narrows_to(&RowScan::new(filter, scan.groups.clone(), Vec::new()), schema, flag)
+            })
+    };
     let mut attributes = scan.attributes().into_iter().filter(|&id| get_flag(id, schema) == flag);
     [outer].into_iter().chain(subqueries).any(|part| narrows_to(&part, schema, flag))
         || attributes.any(|id| {
@@ -163,6 +209,7 @@ fn isolates_value(scan: &RowScan, schema: &[Attribute], flag: u8) -> bool {
             let mut pairs = sets.iter().flat_map(|left| sets.iter().map(move |right| (left, right)));
             pairs.any(|(left, right)| {
                 is_single(left.intersection(right)) || is_single(left.intersection(&right.complement()))
-            })
+            }) || find_partition(id, scan).is_some()
+                && scan.list_filters().skip(1).any(|filter| splits_group(id, filter))
         })
 }

@@ -8,10 +8,13 @@ use vfq_core::aggregate::Aggregate;
 use vfq_core::ids::OwnerId;
 use vfq_core::row_scan::GroupSummary;
 use vfq_core::scan::{GroupKey, GroupTotals};
+use vfq_core::schema::find_patient_key;
 
+use super::differences::Differences;
 use super::histogram::MAX_STATISTICS_WITH_MARGIN;
 use super::merging::{AbsoluteSums, ScanGroup, find_histogram_key};
 use super::parallel::{map_items, sort_items};
+use super::record_counts::{GroupTraces, TermTraces};
 use super::result_group::ResultGroup;
 use super::term_values::{TermError, TermValues};
 use super::{BoundPlan, Plan, Quantity, Source};
@@ -35,7 +38,8 @@ pub struct Evaluation {
     pub extreme_indexes: Vec<Vec<Option<usize>>>,
 }
 
-/// The reason that the totals of a plan's scans give no result.
+/// The reason that the totals of a plan's scans give no result. No mask applies to an error, so none
+/// has a count.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum EvaluationError {
     /// The result of an operator or a cast is outside the range of its type.
@@ -49,22 +53,16 @@ pub enum EvaluationError {
     NeedsRefinement(Plan),
     /// SQL would treat the rows without a patient key as one more patient, or `NOT IN` as unknown.
     #[error(
-        "{row_count} matching rows have no patient_id, which SQL treats as one more patient, and \
+        "some matching rows have no patient_id, which SQL treats as one more patient, and \
          which makes NOT IN unknown: add `patient_id IS NOT NULL` to each SELECT on records"
     )]
-    UnkeyedRows {
-        /// The number of those rows.
-        row_count: u64,
-    },
+    UnkeyedRows,
     /// Some patients may have no index date, and scans cannot put them in a group.
     #[error(
-        "{row_count} rows that define the index date have no service_date: add `service_date IS \
+        "some rows that define the index date have no service_date: add `service_date IS \
          NOT NULL` to their condition"
     )]
-    UndatedRows {
-        /// The number of those rows.
-        row_count: u64,
-    },
+    UndatedRows,
 }
 
 /// The indexes of the groups on which a result depends.
@@ -127,19 +125,14 @@ impl BoundPlan {
         assert_eq!(cell_indexes.len(), self.row_scans.len(), "each scan needs its totals");
         let failed_check = [Quantity::ForbiddenUnkeyedRows, Quantity::ForbiddenUndatedRows]
             .into_iter()
-            .find_map(|check| {
-                Some((
-                    check,
-                    self.count_checked_rows(check, &scan_groups).filter(|&count| count > 0)?,
-                ))
-            });
-        if let Some((check, row_count)) = failed_check {
+            .find(|&check| self.count_checked_rows(check, &scan_groups) > Some(0));
+        if let Some(check) = failed_check {
             for &(scan_index, ..) in self.checks.iter().filter(|entry| entry.1 == check) {
                 cell_indexes[scan_index].fill(Some(0));
             }
             let table = Err(match check {
-                Quantity::ForbiddenUnkeyedRows => EvaluationError::UnkeyedRows { row_count },
-                _ => EvaluationError::UndatedRows { row_count },
+                Quantity::ForbiddenUnkeyedRows => EvaluationError::UnkeyedRows,
+                _ => EvaluationError::UndatedRows,
             });
             return Evaluation {
                 table,
@@ -173,11 +166,7 @@ impl BoundPlan {
 
         let (table, deciding) = match self.select_rows(&groups) {
             Ok((rows, deciding)) => {
-                let mut outer_selects = query.outer_selects.iter();
-                let are_disjoint = !self.counts_patients()
-                    || self.row_scans.iter().all(|bound| bound.scan.groups.is_empty());
-                let rows =
-                    outer_selects.try_fold(rows, |rows, outer| outer.evaluate(&rows, are_disjoint));
+                let rows = self.complete_rows(rows, &groups, &deciding.whole);
                 let columns = query.list_columns(&self.schema);
                 let table = rows.map(|rows| ResultTable { columns, rows, unkeyed_row_count });
                 (table.map_err(|_| EvaluationError::Overflow), deciding)
@@ -232,6 +221,37 @@ impl BoundPlan {
         Evaluation { table, cell_indexes, extreme_indexes }
     }
 
+    /// Applies the outer `SELECT`s to `rows`, which are those of the `groups` with `indexes`.
+    fn complete_rows(
+        &self,
+        mut rows: Vec<ResultRow>,
+        groups: &[ResultGroup],
+        indexes: &[usize],
+    ) -> Result<Vec<ResultRow>, TermError> {
+        let Query { outputs, outer_selects, .. } = &*self.query;
+        if !outer_selects.is_empty() {
+            let mut differences = Differences::new(self);
+            let inputs = rows.into_iter().zip(indexes).map(|(mut row, &index)| {
+                let traces = GroupTraces::new(&groups[index], index, &mut differences);
+                traces.set_counts(&mut row);
+                (row, outputs.iter().map(|output| traces.trace_term(output.term)).collect())
+            });
+            let mut traced_rows = Vec::from_iter(inputs);
+            for outer in outer_selects {
+                traced_rows = outer.evaluate(traced_rows, &mut differences)?;
+            }
+            rows = traced_rows.into_iter().map(|(row, _)| row).collect();
+        }
+        if !self.counts_patients() && find_patient_key(&self.schema).is_some() {
+            // Any number of records can be one patient's.
+            for ResultRow { record_counts, selection_count, group_count, .. } in &mut rows {
+                let counts = record_counts.iter_mut().chain([selection_count, group_count]);
+                counts.for_each(|count| *count = 1.min(*count));
+            }
+        }
+        Ok(rows)
+    }
+
     /// Returns the number of rows that the scans of `check` count, if the plan has any.
     fn count_checked_rows(&self, check: Quantity, groups: &[ScanGroup]) -> Option<u64> {
         let parts = self.checks.iter().filter(|entry| entry.1 == check);
@@ -278,18 +298,20 @@ impl BoundPlan {
         let owner_key_index = self.query.find_owner_key();
         let rows = self.evaluate_groups(groups, &returned, |_, group| {
             let owner_id = owner_key_index.and_then(|index| group.keys[index].as_integer());
-            Ok(Some(ResultRow {
+            let mut row = ResultRow {
                 cells: terms
                     .clone()
                     .map(|term| group.evaluate_term(term))
                     .collect::<Result<_, _>>()?,
-                record_counts: group.count_records(terms.clone(), self.counts_patients()),
-                row_counts: match query.outer_selects.is_empty() {
-                    true => Vec::new(),
-                    false => group.count_records(terms.clone(), false),
-                },
+                record_counts: Vec::new(),
+                selection_count: 0,
+                group_count: 0,
                 owner: owner_id.map(|id| OwnerId(id as u32)),
-            }))
+            };
+            if query.outer_selects.is_empty() {
+                GroupTraces::new(group, 0, &mut Differences::new(self)).set_counts(&mut row);
+            }
+            Ok(Some(row))
         })?;
         let last_row = kept.get(last_index);
         let is_candidate = |group: &ResultGroup| {

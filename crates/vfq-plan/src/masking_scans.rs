@@ -12,14 +12,13 @@ use vfq_core::value_set::ValueSet;
 
 use crate::grouping::can_merge_keys;
 use crate::query::Query;
-use crate::result_group::QuantityTotal;
 use crate::{Decomposition, PlanError, Quantity, Subquery};
 
 /// Present in a plan that has such scans.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct MaskingScans {
     /// Whether several groups of a scan, which can have the same patients, make one result group.
-    merges_keys: bool,
+    pub merges_keys: bool,
 }
 
 /// Returns the patient key, if `schema` has one that `query` does not read.
@@ -63,15 +62,5 @@ impl Decomposition {
         let merges_keys = can_merge_keys(query, &self.schema, &self.keys.groupings);
         self.masking_scans = Some(MaskingScans { merges_keys });
         Ok(())
-    }
-}
-
-impl MaskingScans {
-    /// Returns a lower bound on the patients of `record_count` records, given the `total` of their
-    /// masking scans. Each record without a key counts as one patient.
-    pub fn count_patients(self, total: QuantityTotal, record_count: u64) -> u64 {
-        let unkeyed_count = record_count.saturating_sub(total.total.sum as u64);
-        unkeyed_count
-            + if self.merges_keys { total.max_cell_count } else { total.total.non_null_count }
     }
 }

@@ -145,14 +145,17 @@ fn add_cell<'a>(
             if let Some(key) = find_histogram_key(source, &plan.keys, key) {
                 *totals.histograms.entry(source).or_default().entry(key).or_default() +=
                     if plan.query.is_per_patient() { count_patients() } else { aggregate.count };
+                if scan.patients.is_some() && *key != Value::Integer(0) {
+                    let max_cell_count = &mut totals.get_measure_mut(source).max_cell_count;
+                    *max_cell_count = count_patients().max(*max_cell_count);
+                }
             }
             return;
         }
         Quantity::Patients | Quantity::PatientsWithValue(_) => {
             let max_cell_count = &mut totals.get_measure_mut(source).max_cell_count;
             *max_cell_count = count_patients().max(*max_cell_count);
-            let sum = if plan.masking_scans.is_some() { aggregate.count.into() } else { 0 };
-            MeasureTotal { non_null_count: count_patients(), sum }
+            MeasureTotal { non_null_count: count_patients(), sum: aggregate.count.into() }
         }
         Quantity::Measure(id) if scan.patients.is_none() => {
             let index =

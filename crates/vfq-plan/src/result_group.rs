@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use vfq_core::aggregate::MeasureTotal;
+use vfq_core::ids::AttributeId;
 use vfq_core::value::Value;
 
 use super::histogram::Histogram;
@@ -24,13 +25,14 @@ pub(super) struct Totals<'a> {
 #[derive(Clone, Copy, Default)]
 pub(super) struct QuantityTotal {
     /// The sum of [`Quantity::Rows`] is that of `owner_id` if the query aggregates it, and that of a
-    /// masking scan is its number of rows. Any other quantity that only counts has a sum of 0.
+    /// count of patients is its number of rows. Any other quantity that only counts has a sum of 0.
     pub total: MeasureTotal,
     /// For a [`Quantity::Measure`], the total of the absolute values of the owners' sums.
     pub absolute_sum: i128,
     /// The total of the subqueries that are subtracted from the count.
     pub subtracted_count: u64,
-    /// For a count of patients, the most that one group of a scan has.
+    /// For a count of patients, the most that one group of a scan has. For a histogram of a patient
+    /// scan, the same among the groups of values other than 0.
     pub max_cell_count: u64,
 }
 
@@ -42,6 +44,12 @@ impl Totals<'_> {
     pub fn get_measure(&self, source: Source) -> QuantityTotal {
         let entry = self.measures.iter().find(|entry| entry.0 == source);
         entry.map(|entry| entry.1).unwrap_or_default()
+    }
+
+    /// Returns whether a scan has summed values of `attribute` other than 0.
+    pub fn has_sum(&self, attribute: AttributeId) -> bool {
+        let is_sum = |source: Source| source.1 == Quantity::Measure(attribute);
+        self.measures.iter().any(|&(source, total)| is_sum(source) && total.total.sum != 0)
     }
 
     pub fn get_measure_mut(&mut self, source: Source) -> &mut QuantityTotal {
@@ -178,17 +186,6 @@ impl<'a> ResultGroup<'a> {
     fn find_histogram(&self, source: Source) -> Option<(&Histogram, &BTreeMap<&'a Value, u64>)> {
         let histogram = &self.plan.keys.histograms[self.plan.keys.find_histogram(source)?];
         Some((histogram, self.totals.histograms.get(&source)?))
-    }
-
-    /// Returns a lower bound on the patients of the `record_count` records of `quantity`. It is exact
-    /// unless a patient counts once for each of several keys.
-    pub fn count_patients(&self, (filter_index, quantity): Source, record_count: u64) -> u64 {
-        let count = self.totals.get_measure((filter_index, quantity.to_patients()));
-        match (&self.plan.query.patients, self.plan.masking_scans) {
-            (_, Some(scans)) => scans.count_patients(count, record_count),
-            (Some(patients), _) if !patients.distinct_keys.is_empty() => count.max_cell_count,
-            _ => count.total.non_null_count,
-        }
     }
 
     pub fn get_total(&self, term: Term, filter_index: Option<usize>) -> MeasureTotal {

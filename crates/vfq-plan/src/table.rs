@@ -23,15 +23,18 @@ pub struct ResultTable {
 pub struct ResultRow {
     /// One cell for each column.
     pub cells: Vec<Cell>,
-    /// For each cell, the number of records that it summarizes, or of patients if the statement reads
-    /// their key or its plan is [`Plan::Masked`](crate::Plan::Masked). For a cell that is computed from
-    /// several aggregates, this is the least positive one of their numbers, and of the numbers of
-    /// records that remain of its differences.
+    /// For each cell, a lower bound on the patients on which it rests, or 0 if it rests on none. A
+    /// record without a patient key is one patient. If the schema has the key, but the statement
+    /// does not read it and the plan is not [`Plan::Masked`](crate::Plan::Masked), no bound exceeds 1.
     #[serde(skip)]
     pub record_counts: Vec<u64>,
-    /// The same without regard to patients, if an outer `SELECT` reads the row.
+    /// The same for the values by which `HAVING` or an outer `WHERE` has selected the row. Its
+    /// presence reveals something about them.
     #[serde(skip)]
-    pub(crate) row_counts: Vec<u64>,
+    pub selection_count: u64,
+    /// The same for the group that the keys of the row describe, if it has keys.
+    #[serde(skip)]
+    pub group_count: u64,
     /// The only owner that contributes to the row, if the statement groups by `owner_id` and has no
     /// outer `SELECT`.
     #[serde(skip)]

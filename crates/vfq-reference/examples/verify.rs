@@ -39,6 +39,9 @@ fn print_answer(Answer { author, checkpoint: (size, root), min_cell_count, state
         );
         for row in table.rows {
             let is_masked = |count| (1..min_cell_count.unwrap_or(0)).contains(count);
+            if is_masked(&row.selection_count) {
+                continue;
+            }
             match row.record_counts.iter().any(is_masked) {
                 true => println!("masked"),
                 false => {

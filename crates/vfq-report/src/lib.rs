@@ -28,8 +28,11 @@ pub use self::pins::{PinReport, list_pins, read_included_owners};
 pub use self::table::{CLAIM_LABEL, Masking, ReportTable};
 
 /// The warning for a `min_cell_count` that was added after the query, in a network with patient keys.
-pub const LATE_MASK_WARNING: &str = "the mask counts records, which can all be one patient's, \
-    because the statement ran without it: run it again with the mask before you publish";
+const LATE_MASK_WARNING: &str = "every value is masked, because the statement ran without the \
+    mask and its records can all be one patient's: run it again with the mask";
+/// The warning for a mask on a statement that selects rows by their values.
+const SELECTION_WARNING: &str =
+    "the mask omits any row that HAVING or an outer WHERE selects by a value that it would mask";
 
 /// One statement's answer or refusal. `docs/querying.md` describes the fields.
 #[derive(Debug, Clone, Serialize)]
@@ -202,17 +205,24 @@ pub fn build_reports(answer: &Answer, min_cell_count: Option<u64>) -> Vec<Report
     let mut reports = build_summary_reports(answer.summary(), &answer.stats, min_cell_count);
     let state = answer.summary().state.to_current();
     let author = answer.saved_by().and_then(|member| state.get_member(member));
+    let has_patient_key = find_patient_key(answer.summary().state.catalog().attributes()).is_some();
     let results = answer.summary().statements.iter().zip(answer.tables());
     for (report, (statement, table)) in reports.iter_mut().zip(results) {
         report.saved_by =
             answer.is_saved().then(|| author.map(|record| record.enrollment.body.name.clone()));
         if let Some((patients, count)) = report.patients.as_mut().zip(table.unkeyed_row_count) {
             patients.unkeyed_rows =
-                Some(count).filter(|count| !(1..min_cell_count.unwrap_or(0)).contains(count));
+                Some(count).filter(|&count| !table::is_masked(count, min_cell_count));
             // If no row lacks a key, the bound on those that predate it says nothing.
             report.predating_rows.retain(|name, _| name != PATIENT_KEY_NAME || count > 0);
         }
-        report.table = Some(ReportTable::new(table, statement, min_cell_count));
+        report.table = Some(ReportTable::new(table, statement, min_cell_count, has_patient_key));
+        if min_cell_count > Some(1) && has_patient_key && !table::counts_patients(statement) {
+            report.warnings.push(LATE_MASK_WARNING.into());
+        }
+        if min_cell_count > Some(1) && statement.query.selects_rows_by_value() {
+            report.warnings.push(SELECTION_WARNING.into());
+        }
     }
     reports
 }
@@ -242,6 +252,7 @@ fn build_report(
     min_cell_count: Option<u64>,
 ) -> Report {
     let (state, owners) = (&summary.state, &statement.owners);
+    let has_patient_key = find_patient_key(state.catalog().attributes()).is_some();
     let excluded = owners.excluded.iter().map(|exclusion| {
         let record =
             state.get_owner(exclusion.owner).expect("exclusions are derived from the state");
@@ -253,9 +264,9 @@ fn build_report(
             kind: record.enrollment.body.kind.to_string(),
             region: record.enrollment.body.region.to_string(),
             claimed_count: (statement.claimed_counts.get(&exclusion.owner).copied())
-                .filter(|count| !(1..min_cell_count.unwrap_or(0)).contains(count))
+                .filter(|&count| !table::is_masked(count, min_cell_count))
                 // Many records can be one patient's.
-                .filter(|_| min_cell_count.is_none() || !table::counts_patients(statement)),
+                .filter(|_| min_cell_count.is_none() || !has_patient_key),
         }
     });
     let announced = statement.attributes.iter().filter(|id| id.index() >= BASE_ATTRIBUTE_COUNT);
@@ -264,12 +275,6 @@ fn build_report(
         (name, owners.count_predating_rows(state, id))
     });
     let mut warnings = warnings::list_warnings(statement, state);
-    if min_cell_count > Some(1)
-        && !table::counts_patients(statement)
-        && find_patient_key(state.catalog().attributes()).is_some()
-    {
-        warnings.push(LATE_MASK_WARNING.into());
-    }
     let retracting = summary
         .retracting_owners
         .iter()

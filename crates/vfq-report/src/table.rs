@@ -6,7 +6,7 @@ use serde::{Serialize, Serializer};
 use vfq_core::ids::OwnerId;
 use vfq_plan::Plan;
 use vfq_plan::query::Term;
-use vfq_plan::table::{Cell, ResultColumn, ResultTable};
+use vfq_plan::table::{Cell, ResultColumn, ResultRow, ResultTable};
 use vfq_verify::answer::{Assurance, StatementSummary};
 
 use crate::{Field, Grid};
@@ -36,6 +36,9 @@ pub struct ReportTable {
     /// With `GROUP BY owner_id`, the owners without a row proof on which the result depends.
     #[serde(skip)]
     pub claimants: BTreeSet<OwnerId>,
+    /// The [`ResultRow::group_count`] of each row.
+    #[serde(skip)]
+    pub(crate) group_counts: Vec<u64>,
 }
 
 /// The cells that were replaced by NULL because they summarize too few records.
@@ -62,10 +65,16 @@ impl ReportTable {
         table: &ResultTable,
         statement: &StatementSummary,
         min_cell_count: Option<u64>,
+        has_patient_key: bool,
     ) -> Self {
-        let mut rows: Vec<_> = table.rows.iter().map(|row| row.cells.clone()).collect();
-        let masking =
-            min_cell_count.map(|count| find_small_cells(table, count, counts_patients(statement)));
+        let is_shown = |row: &&ResultRow| !is_masked(row.selection_count, min_cell_count);
+        let shown_rows = Vec::from_iter(table.rows.iter().filter(is_shown));
+        let mut rows: Vec<_> = shown_rows.iter().map(|row| row.cells.clone()).collect();
+        let masking = min_cell_count.map(|count| Masking {
+            min_cell_count: count,
+            cells: find_small_cells(&shown_rows, count),
+            counts_patients: has_patient_key,
+        });
         for &(row, column) in masking.iter().flat_map(|masking| &masking.cells) {
             rows[row][column] = Cell::Null;
         }
@@ -79,10 +88,18 @@ impl ReportTable {
                 BTreeSet::from_iter(statement.owners.included.iter().copied().filter(is_unproved));
             ((0..rows.len()).filter(|_| !claimants.is_empty()).collect(), claimants)
         } else {
-            let rows = table.rows.iter().enumerate();
+            let rows = shown_rows.iter().enumerate();
             rows.filter_map(|(index, row)| Some((index, row.owner.filter(is_unproved)?))).unzip()
         };
-        Self { columns: table.columns.clone(), rows, masking, claimed_rows, claimants }
+        let group_counts = shown_rows.iter().map(|row| row.group_count).collect();
+        Self {
+            columns: table.columns.clone(),
+            rows,
+            masking,
+            claimed_rows,
+            claimants,
+            group_counts,
+        }
     }
 
     /// Returns the row index and the column index of each masked cell.
@@ -141,7 +158,7 @@ impl ReportTable {
     }
 }
 
-/// Returns whether masking counts the patients of `statement` instead of its records.
+/// Returns whether the scans of `statement` count its patients.
 pub(super) fn counts_patients(statement: &StatementSummary) -> bool {
     statement.query.patients.is_some() || matches!(statement.statement.plan, Plan::Masked(_))
 }
@@ -153,15 +170,19 @@ fn serialize_names<S: Serializer>(
     serializer.collect_seq(columns.iter().map(|column| &column.name))
 }
 
-fn find_small_cells(table: &ResultTable, min_cell_count: u64, counts_patients: bool) -> Masking {
+/// Returns whether `min_cell_count` hides what rests on `count` patients.
+pub(crate) fn is_masked(count: u64, min_cell_count: Option<u64>) -> bool {
+    (1..min_cell_count.unwrap_or(0)).contains(&count)
+}
+
+fn find_small_cells(rows: &[&ResultRow], min_cell_count: u64) -> Vec<(usize, usize)> {
     let mut cells = Vec::new();
-    for (row_index, row) in table.rows.iter().enumerate() {
-        for (column_index, column) in table.columns.iter().enumerate() {
-            let is_aggregate = !matches!(column.term, Term::Key(_) | Term::Constant { .. });
-            if is_aggregate && (1..min_cell_count).contains(&row.record_counts[column_index]) {
+    for (row_index, row) in rows.iter().enumerate() {
+        for (column_index, &count) in row.record_counts.iter().enumerate() {
+            if is_masked(count, Some(min_cell_count)) {
                 cells.push((row_index, column_index));
             }
         }
     }
-    Masking { min_cell_count, cells, counts_patients }
+    cells
 }

@@ -24,7 +24,7 @@ impl Product {
     }
 }
 
-impl Differences<'_> {
+impl Differences {
     /// Returns the nearest factor of the sum with `index`, and of that sum without its constants.
     pub(super) fn list_linear_factors(&self, index: usize) -> Vec<Coefficients> {
         let offset = Some(self.sums[index].offset).filter(|&offset| offset != 0.0);
@@ -38,10 +38,10 @@ impl Differences<'_> {
     fn find_linear_factor(&self, index: usize, offset: f64) -> Option<Coefficients> {
         let (mut point, mut generic_point) = (Point::new(), Point::new());
         for factor in self.sums[index].occurrence_counts.keys() {
-            if let Factor::Aggregate(aggregate @ (term, filter_index)) = *factor {
+            if let Factor::Aggregate(aggregate) = *factor {
                 // These fractions have no algebraic relation, so no divisor is 0 by coincidence.
                 let fraction = (point.len() as f64 + 2.5).cbrt().exp().fract();
-                let count = self.group.get_total(term, filter_index).non_null_count;
+                let count = self.aggregates[aggregate].record_count;
                 point.insert(aggregate, count as f64 + fraction / 100.0);
                 generic_point.insert(aggregate, (count + 1) as f64 * (1.0 + fraction));
             }

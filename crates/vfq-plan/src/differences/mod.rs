@@ -10,16 +10,16 @@
 //! and any difference of more counts that is a factor of it.
 
 mod linear_factors;
+mod remainders;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::Quantity;
-use super::result_group::ResultGroup;
-use crate::query::{Operation, Operator, Term};
-use crate::term_values::TermValues;
+pub(super) use self::remainders::Contributors;
+use crate::BoundPlan;
+use crate::query::{Operator, Term};
 
-/// A count or a sum, and the index of its filter.
-type Aggregate = (Term, Option<usize>);
+/// An index into [`Differences::aggregates`].
+type Aggregate = usize;
 /// The coefficient of each aggregate in a sum. Constant and nonlinear addends are omitted.
 type Coefficients = BTreeMap<Aggregate, f64>;
 
@@ -49,14 +49,14 @@ struct Sum {
 
 /// A value as a constant times powers of factors, apart from rounding.
 #[derive(Clone)]
-struct Product {
+pub(super) struct Product {
     constant: f64,
     /// No exponent is 0.
     exponents: BTreeMap<Factor, i32>,
 }
 
 impl Product {
-    fn from_constant(constant: f64) -> Self {
+    pub fn from_constant(constant: f64) -> Self {
         Self { constant, exponents: BTreeMap::new() }
     }
 
@@ -64,21 +64,15 @@ impl Product {
         Self { constant: 1.0, exponents: [(factor, 1)].into() }
     }
 
-    fn from_aggregate(term: Term, filter_index: Option<usize>) -> Self {
-        let build_factor = |term| Self::from_factor(Factor::Aggregate((term, filter_index)));
-        let (sum, count) = match term {
-            Term::Average(id) => (Term::Sum(id), Term::Count(id)),
-            Term::OwnerIdAverage => (Term::OwnerIdSum, Term::CountRows),
-            _ => return build_factor(term),
-        };
-        build_factor(sum).divide_by(&build_factor(count))
+    pub fn is_constant(&self) -> bool {
+        self.exponents.is_empty()
     }
 
     fn multiply_by(self, other: &Self) -> Self {
         Self { constant: self.constant * other.constant, ..self }.add_exponents(other, 1)
     }
 
-    fn divide_by(self, other: &Self) -> Self {
+    pub fn divide_by(self, other: &Self) -> Self {
         Self { constant: self.constant / other.constant, ..self }.add_exponents(other, -1)
     }
 
@@ -109,28 +103,53 @@ impl Product {
     }
 }
 
-/// The formulas of one result group as products.
-pub(super) struct Differences<'a> {
-    group: &'a ResultGroup<'a>,
+/// The factors of the products of one result group, or of all if an outer `SELECT` reads them.
+pub(super) struct Differences {
     counts_patients: bool,
-    /// Indexed like the formulas.
-    products: Vec<Product>,
+    /// Whether no patient is in two result groups.
+    are_groups_disjoint: bool,
+    /// See [`Self::set_row_count`].
+    max_part_count: usize,
+    aggregates: Vec<Contributors>,
     sums: Vec<Sum>,
 }
 
-impl<'a> Differences<'a> {
-    pub fn new(group: &'a ResultGroup<'a>, counts_patients: bool) -> Self {
-        Self { group, counts_patients, products: Vec::new(), sums: Vec::new() }
+impl Differences {
+    pub fn new(plan: &BoundPlan) -> Self {
+        let counts_patients = plan.counts_patients();
+        let are_groups_disjoint =
+            !counts_patients || plan.row_scans.iter().all(|bound| bound.scan.groups.is_empty());
+        let (aggregates, sums) = (Vec::new(), Vec::new());
+        Self { counts_patients, are_groups_disjoint, max_part_count: 0, aggregates, sums }
     }
 
-    /// Adds the next formula. If it is a sum, returns the numbers of records that remain of it.
-    pub fn add_formula(&mut self, operation: &Operation) -> Vec<u64> {
+    pub fn add_aggregate(&mut self, contributors: Contributors) -> Product {
+        self.aggregates.push(contributors);
+        Product::from_factor(Factor::Aggregate(self.aggregates.len() - 1))
+    }
+
+    /// Returns the result, and if that is a sum, the numbers of records that remain of it.
+    /// `is_difference` says whether its addends have opposite signs.
+    pub fn apply_operator(
+        &mut self,
+        operator: Operator,
+        [left, right]: [Product; 2],
+        is_difference: bool,
+    ) -> (Product, Vec<u64>) {
         let sum_index = self.sums.len();
-        let product = self.reduce_operation(operation);
-        let product = (product.filter(|product| !product.exponents.is_empty()))
-            .unwrap_or_else(|| self.evaluate_constant(Term::Formula(self.products.len())));
-        self.products.push(product);
-        let Some(sum) = self.sums.get(sum_index) else { return Vec::new() };
+        let product = match operator {
+            Operator::Multiply => left.multiply_by(&right),
+            Operator::Divide => left.divide_by(&right),
+            Operator::Add => self.add_products([left, right], is_difference),
+            Operator::Subtract => self.add_products(
+                [left, Product { constant: -right.constant, ..right }],
+                is_difference,
+            ),
+            Operator::Midpoint => self
+                .add_products([left, right], is_difference)
+                .divide_by(&Product::from_constant(2.0)),
+        };
+        let Some(sum) = self.sums.get(sum_index) else { return (product, Vec::new()) };
         let mut record_counts = Vec::from_iter(sum.record_counts.values().copied());
         // A plain `a / n - b / m` repeats no aggregate.
         if sum.has_nonlinear_difference && sum.occurrence_counts.values().any(|&count| count > 1) {
@@ -139,48 +158,7 @@ impl<'a> Differences<'a> {
                 record_counts.extend(self.count_remaining_records(&factor).into_values());
             }
         }
-        record_counts
-    }
-
-    /// Returns `None` if the value is not computed from counts or sums.
-    fn reduce_operation(&mut self, operation: &Operation) -> Option<Product> {
-        Some(match *operation {
-            Operation::Literal(_)
-            | Operation::OrderStatistic { .. }
-            | Operation::HistogramSum { .. }
-            | Operation::Interpolation { .. }
-            | Operation::Apply(..)
-            | Operation::Dispersion { .. } => return None,
-            Operation::Filter { aggregate, filter_index } => {
-                Product::from_aggregate(aggregate, Some(filter_index))
-            }
-            Operation::Cast(operand, _)
-            | Operation::RoundToSingle(operand)
-            | Operation::Round(operand, _)
-            | Operation::RoundAsDecimal(operand, _) => self.get_product(operand),
-            Operation::Case(ref branches) => {
-                self.get_product(self.group.select_branch(branches).ok()??)
-            }
-            Operation::Arithmetic(operator, left, right) => {
-                let [left_value, right_value] =
-                    [left, right].map(|term| self.evaluate_constant(term).constant);
-                let sign = if operator == Operator::Subtract { -1.0 } else { 1.0 };
-                let is_difference = sign * left_value * right_value < 0.0;
-                let (left, right) = (self.get_product(left), self.get_product(right));
-                match operator {
-                    Operator::Multiply => left.multiply_by(&right),
-                    Operator::Divide => left.divide_by(&right),
-                    Operator::Add => self.add_products([left, right], is_difference),
-                    Operator::Subtract => self.add_products(
-                        [left, Product { constant: -right.constant, ..right }],
-                        is_difference,
-                    ),
-                    Operator::Midpoint => self
-                        .add_products([left, right], is_difference)
-                        .divide_by(&Product::from_constant(2.0)),
-                }
-            }
-        })
+        (product, record_counts)
     }
 
     fn add_products(&mut self, addends: [Product; 2], is_difference: bool) -> Product {
@@ -212,17 +190,7 @@ impl<'a> Differences<'a> {
         }
         sum.has_nonlinear_difference |= sum.is_nonlinear && is_difference;
         for addend in addends.iter().filter(|addend| addend.is_linear()) {
-            let mut add_aggregate = |(&aggregate, coefficient): (&Aggregate, &f64)| {
-                *sum.coefficients.entry(aggregate).or_default() += addend.constant * coefficient;
-            };
-            match addend.exponents.keys().next() {
-                Some(Factor::Aggregate(aggregate)) => add_aggregate((aggregate, &1.0)),
-                Some(&Factor::Sum(index)) => {
-                    sum.offset += addend.constant * self.sums[index].offset;
-                    self.sums[index].coefficients.iter().for_each(add_aggregate)
-                }
-                None => sum.offset += addend.constant,
-            }
+            sum.offset += self.add_coefficients(addend, &mut sum.coefficients);
         }
         sum.record_counts = self.count_remaining_records(&sum.coefficients);
         self.sums.push(Sum { addends: addends.into(), ..sum });
@@ -233,60 +201,16 @@ impl<'a> Differences<'a> {
     fn list_count_differences(&self, sum: &Sum) -> Vec<u64> {
         let counts = sum.occurrence_counts.keys().flat_map(|&factor| match factor {
             Factor::Aggregate(aggregate) => {
-                self.count_remaining_records(&[(aggregate, 1.0)].into())
+                let Contributors { kind, record_count, patient_counts, .. } =
+                    self.aggregates[aggregate];
+                let counts = [(kind, record_count), (Term::CountPatients, patient_counts[0])];
+                counts.into_iter().filter(|count| count.1 > 0).collect()
             }
             Factor::Sum(index) => self.sums[index].record_counts.clone(),
         });
+        let counts = counts.filter(|count| self.counts_patients || count.0 != Term::CountPatients);
         let counts = BTreeSet::from_iter(counts);
         let pairs = counts.iter().zip(counts.iter().skip(1));
         pairs.filter(|(low, high)| low.0 == high.0).map(|(low, high)| high.1 - low.1).collect()
-    }
-
-    /// Counts cancel each other, and so do the sums of one attribute. Returns a number for each of
-    /// these kinds, in units of its greatest coefficient.
-    fn count_remaining_records(&self, sum: &Coefficients) -> BTreeMap<Term, u64> {
-        // The total, the greatest coefficient and the number of aggregates of each kind.
-        let mut kinds = BTreeMap::<Term, (f64, f64, usize)>::new();
-        for (&(term, filter_index), coefficient) in sum {
-            let kind = if matches!(term, Term::Count(_)) { Term::CountRows } else { term };
-            let record_count = self.group.get_total(term, filter_index).non_null_count;
-            // Many remaining records can belong to few remaining patients.
-            let source = (filter_index, Quantity::for_term(term, &self.group.plan.schema));
-            let patients = (self.counts_patients && kind != Term::CountPatients)
-                .then(|| (Term::CountPatients, self.group.count_patients(source, record_count)));
-            for (kind, record_count) in [(kind, record_count)].into_iter().chain(patients) {
-                if record_count == 0 {
-                    continue;
-                }
-                let (total, max_coefficient, aggregate_count) = kinds.entry(kind).or_default();
-                *total += coefficient * record_count as f64;
-                *max_coefficient = max_coefficient.max(coefficient.abs());
-                *aggregate_count += 1;
-            }
-        }
-        let count_records = |(total, unit, _): (f64, f64, _)| (total / unit).abs().round() as u64;
-        // Nothing cancels in the difference of two attributes' sums.
-        let reads_patients = sum.keys().any(|&(term, _)| term == Term::CountPatients);
-        let has_records = self.counts_patients
-            && kinds.values().any(|&it| count_records(it) > 0 && (reads_patients || it.2 > 1));
-        let counts = kinds.into_iter().map(|(kind, totals)| {
-            // Records that remain when the patients cancel can all belong to one patient.
-            let min_count = u64::from(kind == Term::CountPatients && has_records);
-            (kind, count_records(totals).max(min_count))
-        });
-        counts.collect()
-    }
-
-    fn get_product(&self, term: Term) -> Product {
-        match term {
-            Term::Formula(index) => self.products[index].clone(),
-            Term::Key(_) | Term::Constant { .. } => self.evaluate_constant(term),
-            _ => Product::from_aggregate(term, None),
-        }
-    }
-
-    fn evaluate_constant(&self, term: Term) -> Product {
-        let value = self.group.evaluate_term(term).ok().and_then(|cell| cell.to_float());
-        Product::from_constant(value.unwrap_or(0.0))
     }
 }

@@ -3,31 +3,34 @@
 mod row;
 mod statistics;
 
-use self::row::Row;
+use vfq_core::predicate::Predicate;
+
+use self::row::{Row, TracedRow};
 use self::statistics::compute_aggregate;
+use crate::differences::Differences;
 use crate::evaluation::{compare_rows, convert_row_range};
-use crate::query::{OuterColumn, OuterSelect, SortKey, Term};
-use crate::table::ResultRow;
+use crate::query::{HavingColumn, OuterColumn, OuterSelect, SortKey, Term};
+use crate::record_counts::{TermTraces, find_least_count};
 use crate::term_values::{TermError, TermValues};
 
 impl OuterSelect {
-    /// `are_disjoint` says whether the record counts of `inputs` add up.
     pub(crate) fn evaluate(
         &self,
-        inputs: &[ResultRow],
-        are_disjoint: bool,
-    ) -> Result<Vec<ResultRow>, TermError> {
+        inputs: Vec<TracedRow>,
+        differences: &mut Differences,
+    ) -> Result<Vec<TracedRow>, TermError> {
         let mut rows = Vec::new();
+        differences.set_row_count(inputs.len());
         for input in inputs {
-            let row = Row::new(self, Some(input));
-            if row.evaluate_condition(&self.filter)? {
+            let mut row = Row::new(self, Some(&input), differences);
+            if select_row(&mut row, &self.filter)? {
                 rows.push(row);
             }
         }
         if let Some(keys) = &self.groups {
-            rows = self.group_rows(&rows, keys, are_disjoint)?;
+            rows = self.group_rows(&rows, keys, differences)?;
         }
-        self.fill_windows(&mut rows, are_disjoint)?;
+        self.fill_windows(&mut rows, differences)?;
         let [offset, limit] = convert_row_range(self.offset, self.limit);
         let indexes = sort_rows(&rows, &self.order)?.concat().into_iter().skip(offset).take(limit);
         indexes.map(|index| rows[index].build_result(&self.outputs)).collect()
@@ -39,23 +42,33 @@ impl OuterSelect {
         &'a self,
         rows: &[Row<'a>],
         keys: &[Term],
-        are_disjoint: bool,
+        differences: &mut Differences,
     ) -> Result<Vec<Row<'a>>, TermError> {
         let mut groups = partition_rows(rows, keys)?;
         if keys.is_empty() && groups.is_empty() {
             groups.push(Vec::new());
         }
         let mut results = Vec::new();
+        differences.set_row_count(groups.len());
         for indexes in groups {
             let members = || indexes.iter().map(|&index| &rows[index]);
-            let mut result = members().next().cloned().unwrap_or_else(|| Row::new(self, None));
+            let mut result =
+                members().next().cloned().unwrap_or_else(|| Row::new(self, None, differences));
+            // Without keys, the row always exists, and only its aggregates describe the members.
+            (result.selection_count, result.group_count) = match keys {
+                [] => (0, 0),
+                _ => (
+                    differences.unite_counts(members().map(|row| (row.selection_count, false))),
+                    differences.unite_counts(members().map(|row| (row.group_count, false))),
+                ),
+            };
             for (cell, column) in result.columns.iter_mut().zip(&self.columns) {
                 if let OuterColumn::Aggregate(aggregate) = column {
-                    *cell = compute_aggregate(aggregate, members(), are_disjoint)?;
+                    *cell = compute_aggregate(aggregate, members(), differences)?;
                 }
             }
-            result.evaluate_formulas();
-            if result.evaluate_condition(&self.having)? {
+            result.evaluate_formulas(differences);
+            if select_row(&mut result, &self.having)? {
                 results.push(result);
             }
         }
@@ -63,25 +76,37 @@ impl OuterSelect {
     }
 
     /// No window reads another, so the formulas are evaluated once all have their values.
-    fn fill_windows(&self, rows: &mut [Row], are_disjoint: bool) -> Result<(), TermError> {
+    fn fill_windows(
+        &self,
+        rows: &mut [Row],
+        differences: &mut Differences,
+    ) -> Result<(), TermError> {
         let mut has_window = false;
+        differences.set_row_count(rows.len());
         for (column_index, column) in self.columns.iter().enumerate() {
             let OuterColumn::Window(aggregate, keys) = column else { continue };
             has_window = true;
             for indexes in partition_rows(rows, keys)? {
-                let cell = compute_aggregate(
+                let mut cell = compute_aggregate(
                     aggregate,
                     indexes.iter().map(|&index| &rows[index]),
-                    are_disjoint,
+                    differences,
                 )?;
+                cell.trace.reads_window = true;
                 indexes.iter().for_each(|&index| rows[index].columns[column_index] = cell.clone());
             }
         }
         if has_window {
-            rows.iter_mut().for_each(Row::evaluate_formulas);
+            rows.iter_mut().for_each(|row| row.evaluate_formulas(differences));
         }
         Ok(())
     }
+}
+
+/// Returns whether `row` satisfies `condition`, and records what that reveals.
+fn select_row(row: &mut Row, condition: &Predicate<HavingColumn>) -> Result<bool, TermError> {
+    row.selection_count = find_least_count([row.selection_count, row.count_selection(condition)]);
+    row.evaluate_condition(condition)
 }
 
 /// Returns the indexes of the rows with each value of `keys`, by ascending value.

@@ -2,45 +2,64 @@
 
 use std::cmp::Ordering;
 
-use super::row::{Row, TracedCell, select_least_counts};
+use super::row::{Row, TracedCell};
 use crate::arithmetic::interpolate_cells;
 use crate::cell::Cell;
+use crate::differences::Differences;
 use crate::query::{Rank, RowAggregate, Statistic};
+use crate::record_counts::{TermTraces, Trace, find_least_count};
 use crate::term_values::{TermError, TermValues};
 
-/// A sum, a mean or a dispersion rests on the records of all its values, a quantile on those of the
-/// values that it selects, and a count of rows on none. Unless the rows `are_disjoint`, they can
-/// describe the same patients, so the greatest count stands for their total.
+/// A sum, a mean or a dispersion rests on the patients of its values other than 0, a quantile on those
+/// of the values that it selects, and a count of rows on none. Each also rests on the values by which
+/// its rows are selected.
 pub fn compute_aggregate<'a, 'b: 'a>(
     RowAggregate { statistic, operand, filter }: &RowAggregate,
     rows: impl Iterator<Item = &'a Row<'b>>,
-    are_disjoint: bool,
+    differences: &mut Differences,
 ) -> Result<TracedCell, TermError> {
-    let mut values = Vec::new();
+    let (mut values, mut selection_counts) = (Vec::new(), Vec::new());
     for row in rows {
-        if row.evaluate_condition(filter)? {
-            values.extend(Some(row.trace_term(*operand)?).filter(|value| value.cell != Cell::Null));
+        if row.evaluate_condition(filter)?
+            && let cell = row.evaluate_term(*operand)?
+            && cell != Cell::Null
+        {
+            values.push(TracedCell { cell, trace: row.trace_term(*operand) });
+            selection_counts
+                .push(find_least_count([row.selection_count, row.count_selection(filter)]));
         }
     }
+    let mut result = compute_statistic(*statistic, values, differences)?;
+    let selection_count =
+        differences.unite_counts(selection_counts.into_iter().map(|it| (it, false)));
+    result.trace.count = find_least_count([result.trace.count, selection_count]);
+    Ok(result)
+}
+
+fn compute_statistic(
+    statistic: Statistic,
+    mut values: Vec<TracedCell>,
+    differences: &mut Differences,
+) -> Result<TracedCell, TermError> {
     let compare = |left: &TracedCell, right: &TracedCell| {
         left.cell.compare(&right.cell).unwrap_or(Ordering::Equal)
     };
     // Sorting also makes floating-point sums independent of the order of the rows.
     values.sort_by(compare);
-    let build_count = |count| TracedCell { cell: Cell::Integer(count as i128), counts: [0; 2] };
-    let cell = match *statistic {
+    let build_count = |count| TracedCell::new(Cell::Integer(count as i128), 0);
+    let cell = match statistic {
         Statistic::Count => return Ok(build_count(values.len())),
         Statistic::CountDistinct => {
             return Ok(build_count(
                 values.chunk_by(|left, right| compare(left, right).is_eq()).count(),
             ));
         }
-        _ if values.is_empty() => return Ok(TracedCell::NULL),
+        _ if values.is_empty() => return Ok(TracedCell::new(Cell::Null, 0)),
         Statistic::Discrete(rank) => {
             return Ok(values.swap_remove(rank.find_index(values.len() as u64) as usize));
         }
         Statistic::Continuous(parts) => {
-            return interpolate(&values, parts).ok_or(TermError::Overflow);
+            return interpolate(&values, parts, differences).ok_or(TermError::Overflow);
         }
         Statistic::Sum => sum_values(&values),
         Statistic::Average => sum_values(&values)
@@ -49,11 +68,14 @@ pub fn compute_aggregate<'a, 'b: 'a>(
             dispersion.compute(values.iter().filter_map(|value| Some((value.cell.to_float()?, 1))))
         }
     };
-    let combine_counts = if are_disjoint { u64::saturating_add } else { u64::max };
-    let counts = values.iter().fold([0; 2], |all, TracedCell { counts, .. }| {
-        [combine_counts(all[0], counts[0]), all[1].saturating_add(counts[1])]
-    });
-    Ok(TracedCell { cell: cell.ok_or(TermError::Overflow)?, counts })
+    let cell = cell.ok_or(TermError::Overflow)?;
+    let weight = match statistic {
+        Statistic::Sum => Some(1.0),
+        Statistic::Average => Some(1.0 / values.len() as f64),
+        _ => None,
+    };
+    let values = Vec::from_iter(values.iter().map(|value| (&value.cell, &value.trace)));
+    Ok(TracedCell { trace: Trace::from_values(&cell, &values, weight, differences), cell })
 }
 
 /// `values` are numbers of one type. Returns `None` on overflow.
@@ -68,9 +90,17 @@ fn sum_values(values: &[TracedCell]) -> Option<Cell> {
 }
 
 /// `values` are ascending numbers of one type.
-fn interpolate(values: &[TracedCell], parts: u64) -> Option<TracedCell> {
+fn interpolate(
+    values: &[TracedCell],
+    parts: u64,
+    differences: &mut Differences,
+) -> Option<TracedCell> {
     let position = Rank::locate_quantile(parts, values.len() as u64);
     let [low, high] = [position.floor(), position.ceil()].map(|index| &values[index as usize]);
     let cell = interpolate_cells([&low.cell, &high.cell], (parts, values.len() as u64), false)?;
-    Some(TracedCell { cell, counts: select_least_counts(low.counts, high.counts) })
+    // Their mean has the same records, and cancels like any value between them.
+    let neighbors = [low, high].map(|value| (&value.cell, &value.trace));
+    let mut trace = Trace::from_values(&cell, &neighbors, Some(0.5), differences);
+    trace.count = find_least_count([low.trace.count, high.trace.count]);
+    Some(TracedCell { cell, trace })
 }

@@ -8,6 +8,7 @@ use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::row_scan::Cells;
 use vfq_core::scan::{GroupKey, GroupTotals};
 use vfq_core::schema::{Attribute, ValueType};
+use vfq_plan::table::ResultRow;
 use vfq_plan::{
     BoundRowScan, Evaluation, EvaluationError, MAX_HISTOGRAM_BOUNDARIES, Plan, PlanError,
     Resolution, bind_plan,
@@ -47,6 +48,11 @@ impl Owner {
 
     /// Returns the number that masking compares with `--min-cell-count` for each value of `sql`.
     pub fn list_masking_counts(&self, sql: &str) -> Vec<u64> {
+        self.list_masked_rows(sql).into_iter().flat_map(|row| row.record_counts).collect()
+    }
+
+    /// Returns the rows of `sql` with the scans of a mask, which must change no value.
+    pub fn list_masked_rows(&self, sql: &str) -> Vec<ResultRow> {
         let query = self.network.parse_query(sql);
         let mut plan = Plan::OnDemand;
         loop {
@@ -55,11 +61,14 @@ impl Owner {
                 result => {
                     let result = result.unwrap();
                     assert_eq!(format_rows(&result), format_rows(&self.evaluate(sql)));
-                    let rows = result.table.unwrap().rows.into_iter();
-                    return rows.flat_map(|row| row.record_counts).collect();
+                    return result.table.unwrap().rows;
                 }
             }
         }
+    }
+
+    pub fn find_error(&self, sql: &str) -> EvaluationError {
+        self.evaluate_plan(sql, &Plan::OnDemand).unwrap_err()
     }
 
     pub fn check_statement(&self, sql: &str) -> Result<(), String> {

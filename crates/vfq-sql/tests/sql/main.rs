@@ -4,6 +4,7 @@ mod binding;
 mod dates;
 mod evaluation;
 mod literals;
+mod masking;
 mod network;
 mod outer;
 mod parameters;

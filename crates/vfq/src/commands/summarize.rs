@@ -4,12 +4,11 @@ use std::path::PathBuf;
 
 use anyhow::anyhow;
 use vfq_client::{QueryOptions, parse_timeout, verify_saved_answer};
-use vfq_report::LATE_MASK_WARNING;
 use vfq_report::third_party::{SUMMARY_FORMAT, SignedSummary, Summary};
 
 use super::session::{ConfigArgument, open_session};
 use crate::exit::{CommandResult, Failure};
-use crate::output::{ProgressDisplay, print_diagnostic};
+use crate::output::ProgressDisplay;
 use crate::process::block_on;
 
 #[derive(clap::Args)]
@@ -19,7 +18,7 @@ pub struct SummarizeCommand {
     /// The summary to write
     #[arg(long = "output", value_name = "FILE")]
     output_file: PathBuf,
-    /// Raise the mask of the answer's file to N. It counts patients only if the query was masked or read patient_id
+    /// Raise the mask of the answer's file to N. Required if the file has none
     #[arg(long, value_name = "N")]
     min_cell_count: Option<u64>,
     /// The time that one certifier gets for receiving and verifying the file
@@ -47,11 +46,6 @@ impl SummarizeCommand {
             let options = QueryOptions { timeout, on_progress, ..QueryOptions::default() };
             Ok(SignedSummary::request(&session, &answer, summary, &options).await?)
         })?;
-        if signed.summary.min_cell_count.is_none() {
-            print_diagnostic("note: no value is masked; --min-cell-count masks the small ones");
-        } else if signed.summary.tables.iter().any(|table| table.has_late_mask()) {
-            print_diagnostic(format!("warning: {LATE_MASK_WARNING}"));
-        }
         Ok(SUMMARY_FORMAT.write(path, &signed)?)
     }
 }

@@ -132,7 +132,8 @@ fn mask_counts_patients_without_changing_the_owners_or_the_level() {
     assert_eq!(cluster.list_reference_levels("certified.vfq"), ["certified"]);
     assert_eq!(cluster.list_reference_levels("saved.vfq"), ["proved"]);
     let later = cluster.run_command(&format!("verify --trust DIR/trust.toml {mask} DIR/plain.vfq"));
-    assert!(later.stdout.contains("the mask counts records"), "{later:?}");
+    assert!(later.stdout.contains("run it again with the mask"), "{later:?}");
+    assert!(!later.stdout.contains("50000"), "{later:?}");
 
     // A study does not resume from a file whose statement ran without the mask.
     let sql = "SELECT COUNT(*) FROM records WHERE owner_id < 2";
@@ -146,13 +147,33 @@ fn mask_counts_patients_without_changing_the_owners_or_the_level() {
     assert!(cluster.read_file("study/table-0001.csv").ends_with(b"NA\n"));
 
     cluster.run_query(&["--save", &cluster.get_path("plain.vfq")], sql).assert_success();
-    for (name, unit) in [("study/study.vfq", "patients"), ("plain.vfq", "records")] {
-        let summarize = "summarize --config DIR/analyst.toml --output DIR/summary.vfq";
-        let output = cluster.run_command(&format!("{summarize} {mask} DIR/{name}"));
-        let has_warning = output.assert_success().stderr.contains("the mask counts records");
-        assert_eq!(has_warning, unit == "records", "{output:?}");
-        let output = cluster.run_command("verify --trust DIR/trust.toml DIR/summary.vfq");
-        assert!(output.stdout.contains(&format!("than {record_count} {unit}")), "{output:?}");
+    let summarize = |flags: &str, name: &str| {
+        let command = "summarize --config DIR/analyst.toml --output DIR/summary.vfq";
+        cluster.run_command(&format!("{command} {flags}DIR/{name}"))
+    };
+    summarize("", "plain.vfq").assert_failure(2, "needs a threshold");
+    summarize(&format!("{mask} "), "plain.vfq").assert_failure(2, "patients were not counted");
+    summarize("", "study/study.vfq").assert_success();
+    let output = cluster.run_command("verify --trust DIR/trust.toml DIR/summary.vfq");
+    assert!(output.stdout.contains(&format!("than {record_count} patients")), "{output:?}");
+    assert_eq!(cluster.verify_file("summary.vfq").parse_json()["rows"], json!([]));
+
+    fs::write(cluster.get_path("rows.csv"), "age,sex\n109,U\n109,U\n109,U\n").unwrap();
+    cluster.run_command("owner ingest --config DIR/keyless.toml DIR/rows.csv").assert_success();
+    let groups = "FROM records WHERE age = 50 OR age = 109 AND sex = 'U' GROUP BY 1";
+    for (sql, expected_row_count) in [
+        (format!("SELECT age, COUNT(*) {groups}"), 2),
+        (format!("SELECT age, COUNT(*) FILTER (WHERE age = 50) {groups}"), 2),
+        (format!("SELECT age {groups}"), 2),
+        (format!("SELECT age, COUNT(*) {groups} HAVING COUNT(*) >= 3"), 1),
+    ] {
+        let flags = ["--min-cell-count=11", "--save", &cluster.get_path("groups.vfq")];
+        let report = cluster.run_query(&flags, &sql).assert_success().parse_json();
+        assert_eq!(report["rows"].as_array().unwrap().len(), expected_row_count, "{report}");
+        assert_eq!(report["warnings"].to_string().contains("HAVING"), expected_row_count == 1);
+        summarize("", "groups.vfq").assert_success();
+        let summary = cluster.verify_file("summary.vfq").parse_json();
+        assert_eq!(summary["rows"], json!([report["rows"][0]]), "{sql}");
     }
 }
 
@@ -237,7 +258,8 @@ fn check_summary(cluster: &TestCluster, reports: &Value) {
     };
     summarize("first/study.vfq", "first/study.vfq").assert_failure(2, "is no summary");
     let summarize_statement = |sql: &str| {
-        let flags = ["--holders-only", "--save", &cluster.get_path("owners.vfq")];
+        let flags =
+            ["--holders-only", "--min-cell-count=2", "--save", &cluster.get_path("owners.vfq")];
         cluster.run_query(&flags, sql).assert_success();
         summarize("summary.vfq", "owners.vfq")
     };
@@ -267,9 +289,13 @@ fn check_summary(cluster: &TestCluster, reports: &Value) {
     summarize("summary.vfq", "first/study.vfq").assert_success();
     let tables = cluster.verify_file("summary.vfq").assert_success().parse_json();
     for (table, report) in tables.as_array().unwrap().iter().zip(reports.as_array().unwrap()) {
-        for name in ["sql", "assurance", "pin", "coverage", "columns", "rows", "masking"] {
+        for name in ["sql", "assurance", "pin", "coverage", "columns"] {
             assert_eq!(table[name], report[name], "{name}");
         }
+        let mut rows = report["rows"].as_array().unwrap().clone();
+        rows.retain(|row| row.as_array().unwrap().last() != Some(&Value::Null));
+        assert_eq!(table["rows"], json!(rows));
+        assert_eq!(table["masking"], json!({"min_cell_count": 1000, "cells": []}));
     }
 
     let valid: SignedSummary = SUMMARY_FORMAT.decode(&cluster.read_file("summary.vfq")).unwrap();
@@ -294,4 +320,25 @@ fn check_summary(cluster: &TestCluster, reports: &Value) {
         it.summary.checkpoint.size = it.state.checkpoint.size() + 1;
     });
     assert_rejected("signatures", &|it| it.state.checkpoint.signed.signatures.clear());
+
+    // The leader's clock was a day fast when it sealed the answer's checkpoint.
+    let mut early = valid.clone();
+    early.summary.checkpoint.timestamp_ms += 86_400_000;
+    let digest = early.summary.compute_digest(trust.network());
+    let old_digest = valid.summary.compute_digest(trust.network());
+    for index in 0..5 {
+        let path = cluster.get_path(&format!("keys/certifier-{index}.key"));
+        let key = read_secret_key(path.as_ref()).unwrap();
+        let is_own = |it: &&mut _| key.public_key().verify_bytes(&old_digest.0, it).is_ok();
+        if let Some(signature) = early.signatures.values_mut().find(is_own) {
+            *signature = key.sign_bytes(&digest.0);
+        }
+    }
+    SUMMARY_FORMAT.write(cluster.get_path("early.vfq").as_ref(), &early).unwrap();
+    let tables = cluster.verify_file("early.vfq").assert_success().parse_json();
+    let timestamp_ms = tables[0]["checkpoint"]["timestamp_ms"].as_u64().unwrap();
+    assert!(
+        (valid.summary.checkpoint.timestamp_ms..early.summary.checkpoint.timestamp_ms)
+            .contains(&timestamp_ms)
+    );
 }

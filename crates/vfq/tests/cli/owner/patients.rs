@@ -120,12 +120,12 @@ fn opt_out_holds_in_any_spelling_until_it_is_lifted() {
     let format_rows =
         |identifiers: &[&str]| format!("patient_id,sex\n{},F\n", identifiers.join(",F\n"));
     let replace = |day| format!("--mode replace --as-of 2026-02-0{day}");
-    let export = format_rows(&["9990000018", "a0B5aA", "Patient/c3"]);
+    let export = format_rows(&["9990000018", "a0B5aA", "Patient/qz30417"]);
     clinic.assert_load(&replace(1), &export, "loaded 3 rows");
 
     let opt_out = "--mode delete --by-patient";
     for (identifier, cause) in
-        [("999 000 0018", "punctuation"), ("c3", "FHIR"), ("a0B5aa", "only in case")]
+        [("999 000 0018", "punctuation"), ("qz30417", "FHIR"), ("a0B5aa", "only in case")]
     {
         for flags in [opt_out, "--source labs"] {
             let output = clinic.ingest_text(flags, &format_rows(&["7", identifier]));

@@ -1,0 +1,24 @@
+# What a value rests on
+
+**Problem.** Testers showed small cells through a mask in ten ways. An outer `SELECT` saw only two numbers for each cell, so it guessed
+what a difference or a sum leaves, and each guess had its own leak.
+
+**Decision.** A value rests on the patients who contribute something other than zero to it, and its count is a lower bound on them.
+Every cell carries a trace: that count, and the value as a product of linear combinations of aggregates. Inner and outer formulas
+share the code that combines traces. An outer sum is one more aggregate, which remembers its parts, so `SUM(total) - SUM(part)`
+cancels in each group. The patients that must remain of a difference are those of one aggregate less all those of the opposite sign.
+
+| Option | Why not |
+| --- | --- |
+| Repair each outer operator | Two numbers cannot represent `total - women - men`, or a rate that a later `SELECT` subtracts |
+| Subtract lower bounds on patients, as before | Their difference is no lower bound |
+| Expand an outer sum into the formula that reads it | Quadratic for a window. The rule for nonlinear differences would also compare all groups' counts, and mask most differences of shares |
+| Treat every outer sum as a whole | With shared patients, `1 - n / SUM(n) OVER ()` is masked for the largest group. It remains the fallback beyond 2^18 parts for all rows together |
+| Mask the keys of a row that `HAVING COUNT(*) = 3` selects | The row's presence still answers the test. So the row is omitted, and the warning depends only on the statement |
+| Refuse a mask that is added after the query | Old files with such a mask would not verify. They now verify with every value masked |
+
+**Limits.** A plain scan does not say how many of its values are 0, so `SUM(attribute)` there rests on the patients who have any
+value. Counting the others needs a further scan, a new kind of plan, and a new exception in each owner's `max_attributes`. An outer
+count of rows is 0, and shown, if its condition selects none. A sum of rates with different denominators does not cancel later.
+
+**Cost.** With an outer `SELECT`, the groups are traced on one thread, and their traces are kept until it ends.
