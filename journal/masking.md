@@ -17,8 +17,11 @@ cancels in each group. The patients that must remain of a difference are those o
 | Mask the keys of a row that `HAVING COUNT(*) = 3` selects | The row's presence still answers the test. So the row is omitted, and the warning depends only on the statement |
 | Refuse a mask that is added after the query | Old files with such a mask would not verify. They now verify with every value masked |
 
-**Limits.** A plain scan does not say how many of its values are 0, so `SUM(attribute)` there rests on the patients who have any
-value. Counting the others needs a further scan, a new kind of plan, and a new exception in each owner's `max_attributes`. An outer
+A plain scan does not say how many of its values are 0. So a masked sum gets a second patient scan, of the values other than 0. The
+first one stays, because it gives the records without a key. Saved files fix their scans, so that is a new plan, `MaskedSums`.
+
+**Limits.** A 0 in a record without a patient key counts as a contribution: finding those needs a plain scan that certificates and
+owners' limits would treat as one of values. An outer
 count of rows is 0, and shown, if its condition selects none. A sum of rates with different denominators does not cancel later.
 
-**Cost.** With an outer `SELECT`, the groups are traced on one thread, and their traces are kept until it ends.
+**Cost.** One more patient scan for each masked sum or mean. With an outer `SELECT`, the groups are traced on one thread, and their traces are kept until it ends.

@@ -32,7 +32,7 @@ use crate::row_proofs::ROW_PROOF_BATCH_SIZE;
 use crate::{Answer, AnswerStats, QueryError};
 
 /// The format of a file that holds one signed [`SavedAnswer`].
-pub const ANSWER_FORMAT: FileFormat = FileFormat { magic: b"vfq-answer\n", version: 4 };
+pub const ANSWER_FORMAT: FileFormat = FileFormat { magic: b"vfq-answer\n", version: 5 };
 
 /// The inputs of an answer. Results are not stored: verification recomputes them.
 ///
@@ -139,7 +139,10 @@ pub fn verify_limited_file(
         {
             return result.map_err(|error| report_invalid(format!("{error:#}")));
         }
-        let file = decode_file(ANSWER_FORMAT, &content, trust, |it: &SavedAnswer| it.author)?;
+        // Version 4 differs only in having no `Plan::MaskedSums`.
+        let earlier = FileFormat { version: 4, ..ANSWER_FORMAT };
+        let format = if has_version(&content, &earlier) { earlier } else { ANSWER_FORMAT };
+        let file = decode_file(format, &content, trust, |it: &SavedAnswer| it.author)?;
         min_cell_count = file.min_cell_count;
         let (verified, author) = file.verify(trust, &mut verify_proofs, budget)?;
         Ok((verified, Some(author)))
@@ -195,10 +198,16 @@ impl SavedAnswer {
 /// Like [`decode_file`], for a pending or Certified file of either version.
 fn decode_logged_file(content: &[u8], trust: &Trust) -> Result<LoggedAnswer, QueryError> {
     let earlier = FileFormat { version: 1, ..LOGGED_ANSWER_FORMAT };
-    if content[earlier.magic.len()..].starts_with(&earlier.version.to_le_bytes()) {
+    if has_version(content, &earlier) {
         return Ok(decode_file(earlier, content, trust, |it: &LoggedAnswer<()>| it.author)?.into());
     }
     decode_file(LOGGED_ANSWER_FORMAT, content, trust, |it: &LoggedAnswer| it.author)
+}
+
+fn has_version(content: &[u8], format: &FileFormat) -> bool {
+    content
+        .strip_prefix(format.magic)
+        .is_some_and(|it| it.starts_with(&format.version.to_le_bytes()))
 }
 
 /// Decodes the `content` of a file, and checks that its author has signed it.

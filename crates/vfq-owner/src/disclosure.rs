@@ -54,12 +54,12 @@ impl DisclosurePolicy {
     }
 }
 
-/// Returns whether `scan` counts the patients who have a value of an attribute that it reads for
-/// nothing else. That test takes the place of a measure, which a patient scan cannot have.
+/// Returns whether `scan` counts the patients who have a value, or one other than 0, of an attribute
+/// that it reads for nothing else. That test takes the place of a measure, which a patient scan cannot have.
 fn has_measure_test(scan: &RowScan) -> bool {
     let conditions = scan.filter.conjuncts();
     let is_measure_test = |condition: &Predicate<_>| {
-        matches!(condition, Predicate::In(id, set) if *set == ValueSet::non_null()
+        matches!(condition, Predicate::In(id, set) if set.union(&ValueSet::single(0.into())) == ValueSet::non_null()
             && scan.groups.iter().all(|group| group.attribute != *id)
             && conditions.iter().filter(|other| other.columns().contains(id)).count() == 1)
     };
@@ -124,10 +124,13 @@ mod tests {
         let women = Predicate::In(SEX, ValueSet::single("F".into()));
         let require_value = |id| Predicate::In(id, ValueSet::non_null());
         let positive_amounts = Predicate::In(DISPENSE_AMOUNT, ValueSet::range(1.into(), None));
+        let nonzero = ValueSet::non_null().intersection(&ValueSet::single(0.into()).complement());
+        let nonzero_amounts = Predicate::In(DISPENSE_AMOUNT, nonzero);
         for (conditions, expected) in [
             (vec![require_value(DISPENSE_AMOUNT)], true),
             (vec![require_value(DISPENSE_AMOUNT), require_value(AGE)], false),
             (vec![positive_amounts], false),
+            (vec![nonzero_amounts], true),
         ] {
             let filter = Predicate::and(conditions.into_iter().chain([women.clone()]));
             let mut scan = RowScan::new(filter, Vec::new(), Vec::new());

@@ -34,14 +34,14 @@ use serde::{Deserialize, Serialize};
 pub use self::corrections::{Correction, check_negated_owners, list_corrections};
 pub use self::evaluation::{Evaluation, EvaluationError};
 use self::key_mapping::KeyMapping;
-use self::masking_scans::{MaskingScans, find_masking_key};
+use self::masking_scans::{MaskingScans, list_sums};
 pub use self::owner_classes::MAX_OWNER_CLASSES;
 pub use self::resolution::{MAX_HISTOGRAM_BOUNDARIES, Resolution};
 pub use self::subquery::{Decomposition, Quantity, Subquery};
 use crate::query::Query;
 use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::row_scan::{MAX_SUBQUERY_COUNT, RowScan};
-use vfq_core::schema::Attribute;
+use vfq_core::schema::{Attribute, find_patient_key};
 use vfq_core::state::RegistryState;
 use vfq_core::value::Value;
 use vfq_core::view::MAX_MEASURES;
@@ -58,6 +58,8 @@ pub enum Plan {
     Refined(Vec<Resolution>),
     /// Like `Refined`, or `OnDemand` without resolutions, with [`Decomposition::add_masking_scans`].
     Masked(Option<Vec<Resolution>>),
+    /// Like `Masked`, and also counts the patients who add something other than 0 to each sum.
+    MaskedSums(Option<Vec<Resolution>>),
 }
 
 /// The scans that compute a query at one registry state.
@@ -170,18 +172,26 @@ impl Plan {
     /// Returns the resolutions of the histograms, unless they are those with which a search starts.
     pub fn get_resolutions(&self) -> Option<&[Resolution]> {
         match self {
-            Self::OnDemand | Self::Masked(None) => None,
-            Self::Refined(resolutions) | Self::Masked(Some(resolutions)) => Some(resolutions),
+            Self::OnDemand => None,
+            Self::Refined(resolutions) => Some(resolutions),
+            Self::Masked(resolutions) | Self::MaskedSums(resolutions) => resolutions.as_deref(),
         }
     }
 
-    /// Returns this plan with the scans, if any, without which masking would count the records of
-    /// `query` instead of its patients.
+    /// Returns this plan with the scans, if any, that count the patients on whom the values of
+    /// `query` rest.
     pub fn with_masking_scans(self, query: &Query, schema: &[Attribute]) -> Self {
-        match find_masking_key(query, schema) {
-            Some(_) => Self::Masked(self.get_resolutions().map(Vec::from)),
-            None => self,
+        let resolutions = self.get_resolutions().map(Vec::from);
+        match find_patient_key(schema) {
+            Some(_) if !list_sums(query).is_empty() => Self::MaskedSums(resolutions),
+            Some(_) if query.patients.is_none() => Self::Masked(resolutions),
+            _ => self,
         }
+    }
+
+    /// Returns whether the plan has [`Decomposition::add_masking_scans`].
+    pub fn is_masked(&self) -> bool {
+        matches!(self, Self::Masked(_) | Self::MaskedSums(_))
     }
 
     /// Restores the boundaries of `previous` that this refinement of it has removed.
@@ -202,18 +212,21 @@ pub fn bind_plan(
     state: &RegistryState,
 ) -> Result<BoundPlan, PlanError> {
     let mut decomposition = Decomposition::with_resolutions(query, state, plan.get_resolutions())?;
-    if let Plan::Masked(_) = plan {
-        decomposition.add_masking_scans(query, |owner, key| {
-            state.get_owner(owner).is_some_and(|record| record.has_attribute(key))
-        })?;
+    if plan.is_masked() {
+        decomposition.add_masking_scans(
+            query,
+            matches!(plan, Plan::MaskedSums(_)),
+            |owner, key| state.get_owner(owner).is_some_and(|record| record.has_attribute(key)),
+        )?;
     }
     Ok(BoundPlan::from_decomposition(query, decomposition))
 }
 
 impl BoundPlan {
-    /// Returns whether `scan`, one of `row_scans`, decides only which values are masked.
+    /// Returns whether `scan`, one of `row_scans`, is a patient scan of a query that does not read
+    /// the key. It decides only which values are masked.
     pub fn is_masking_scan(&self, scan: &RowScan) -> bool {
-        self.masking_scans.is_some() && scan.patients.is_some()
+        self.query.patients.is_none() && scan.patients.is_some()
     }
 
     /// Iterates over the scans that are not [`Self::is_masking_scan`].

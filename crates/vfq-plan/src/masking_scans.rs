@@ -1,4 +1,4 @@
-//! Counts the patients behind each value of a query that does not read the patient key.
+//! Counts the patients behind each value, where the query's own scans do not.
 //!
 //! These scans change no value, and ask only the owners that hold the key.
 
@@ -7,33 +7,45 @@ use std::collections::BTreeSet;
 use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::PatientScan;
-use vfq_core::schema::{Attribute, find_patient_key};
+use vfq_core::schema::find_patient_key;
 use vfq_core::value_set::ValueSet;
 
 use crate::grouping::can_merge_keys;
-use crate::query::Query;
-use crate::{Decomposition, PlanError, Quantity, Subquery};
+use crate::query::{Query, Term};
+use crate::{Decomposition, PlanError, Quantity, Source, Subquery};
 
 /// Present in a plan that has such scans.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct MaskingScans {
     /// Whether several groups of a scan, which can have the same patients, make one result group.
     pub merges_keys: bool,
+    /// Whether each sum has a [`Quantity::PatientsWithNonzero`].
+    pub counts_nonzero: bool,
 }
 
-/// Returns the patient key, if `schema` has one that `query` does not read.
-pub(super) fn find_masking_key(query: &Query, schema: &[Attribute]) -> Option<AttributeId> {
-    find_patient_key(schema).filter(|_| query.patients.is_none())
+/// Returns the sources of the sums and averages of `query` that no histogram computes.
+pub(super) fn list_sums(query: &Query) -> BTreeSet<Source> {
+    let sums = query.list_aggregates().into_iter().filter_map(|(filter_index, term)| match term {
+        Term::Sum(id) | Term::Average(id) => Some((filter_index, Quantity::Measure(id))),
+        _ => None,
+    });
+    sums.collect()
 }
 
 impl Decomposition {
-    /// Appends a count of patients for each subquery, over its owners that satisfy `holds_key`.
+    /// Appends a count of patients for each subquery, over its owners that satisfy `holds_key`,
+    /// unless `query` has those. If it `counts_nonzero`, each sum is followed by a count of the
+    /// patients who have a value other than 0.
     pub fn add_masking_scans(
         &mut self,
         query: &Query,
+        counts_nonzero: bool,
         holds_key: impl Fn(OwnerId, AttributeId) -> bool,
     ) -> Result<(), PlanError> {
-        let key = find_masking_key(query, &self.schema).ok_or(PlanError::InvalidQuery)?;
+        let key =
+            find_patient_key(&self.schema).filter(|_| counts_nonzero || query.patients.is_none());
+        let key = key.ok_or(PlanError::InvalidQuery)?;
+        let sums = if counts_nonzero { list_sums(query) } else { BTreeSet::new() };
         let (subqueries, mut sources) = (self.subqueries.clone(), BTreeSet::new());
         for class in subqueries.chunk_by(|left, right| left.owner_class == right.owner_class) {
             let mut holders = self.owner_classes[class[0].owner_class].clone();
@@ -44,23 +56,32 @@ impl Decomposition {
             let owner_class = self.owner_classes.len();
             self.owner_classes.push(holders);
             for Subquery { filter, filter_index, quantity, .. } in class {
-                let source = (*filter_index, quantity.to_patients());
-                if !sources.insert((owner_class, source)) {
-                    continue;
+                let mut add_count = |patients, condition| {
+                    let source = (*filter_index, patients);
+                    if sources.insert((owner_class, source)) {
+                        let filter = Predicate::and([filter.clone(), condition]);
+                        let groups = self.keys.list_row_groupings(source);
+                        self.subqueries.push(Subquery {
+                            patients: Some((key, PatientScan::default())),
+                            ..Subquery::new(owner_class, source, filter, groups)
+                        });
+                    }
+                };
+                let measure = if let Quantity::Measure(id) = *quantity { Some(id) } else { None };
+                if query.patients.is_none() {
+                    let has_value = measure.map(|id| Predicate::In(id, ValueSet::non_null()));
+                    add_count(quantity.to_patients(), has_value.unwrap_or(Predicate::TRUE));
                 }
-                let mut filter = filter.clone();
-                if let Quantity::Measure(id) = *quantity {
-                    filter = Predicate::and([filter, Predicate::In(id, ValueSet::non_null())]);
+                if let Some(id) = measure.filter(|_| sums.contains(&(*filter_index, *quantity))) {
+                    let nonzero =
+                        ValueSet::non_null().intersection(&ValueSet::single(0.into()).complement());
+                    add_count(Quantity::PatientsWithNonzero(id), Predicate::In(id, nonzero));
                 }
-                let groups = self.keys.list_row_groupings(source);
-                self.subqueries.push(Subquery {
-                    patients: Some((key, PatientScan::default())),
-                    ..Subquery::new(owner_class, source, filter, groups)
-                });
             }
         }
-        let merges_keys = can_merge_keys(query, &self.schema, &self.keys.groupings);
-        self.masking_scans = Some(MaskingScans { merges_keys });
+        let merges_keys =
+            query.patients.is_none() && can_merge_keys(query, &self.schema, &self.keys.groupings);
+        self.masking_scans = Some(MaskingScans { merges_keys, counts_nonzero });
         Ok(())
     }
 }

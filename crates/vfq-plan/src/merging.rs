@@ -152,7 +152,7 @@ fn add_cell<'a>(
             }
             return;
         }
-        Quantity::Patients | Quantity::PatientsWithValue(_) => {
+        Quantity::Patients | Quantity::PatientsWithValue(_) | Quantity::PatientsWithNonzero(_) => {
             let max_cell_count = &mut totals.get_measure_mut(source).max_cell_count;
             *max_cell_count = count_patients().max(*max_cell_count);
             MeasureTotal { non_null_count: count_patients(), sum: aggregate.count.into() }

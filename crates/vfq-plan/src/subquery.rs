@@ -67,6 +67,8 @@ pub enum Quantity {
     Patients,
     /// Those with a non-NULL value of an attribute. The subquery's filter excludes NULL.
     PatientsWithValue(AttributeId),
+    /// Those with a value other than 0, and their rows that have one.
+    PatientsWithNonzero(AttributeId),
     /// The rows without a patient key, which the answer reports.
     UnkeyedRows,
     /// The rows that violate [`Patients::keyed_filter`](crate::query::Patients::keyed_filter).
@@ -208,6 +210,7 @@ impl Quantity {
             {
                 Self::PatientsWithValue(id)
             }
+            Self::PatientsWithNonzero(_) => self,
             _ => Self::Patients,
         }
     }

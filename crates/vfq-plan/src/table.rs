@@ -25,7 +25,7 @@ pub struct ResultRow {
     pub cells: Vec<Cell>,
     /// For each cell, a lower bound on the patients on which it rests, or 0 if it rests on none. A
     /// record without a patient key is one patient. If the schema has the key, but the statement
-    /// does not read it and the plan is not [`Plan::Masked`](crate::Plan::Masked), no bound exceeds 1.
+    /// does not read it and the plan is not [masked](crate::Plan::is_masked), no bound exceeds 1.
     #[serde(skip)]
     pub record_counts: Vec<u64>,
     /// The same for the values by which `HAVING` or an outer `WHERE` has selected the row. Its

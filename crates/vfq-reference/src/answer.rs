@@ -51,7 +51,9 @@ pub struct StatementResult {
 
 /// Verifies an answer `file` whose contributions all have row proofs.
 pub fn verify_saved_answer(file: &[u8], trust: &Trust) -> Result<Answer> {
-    let signed: Signed<SavedAnswer> = decode_file(file, b"vfq-answer\n\x04\x00")?;
+    let earlier = b"vfq-answer\n\x04\x00";
+    let header = if file.starts_with(earlier) { earlier } else { b"vfq-answer\n\x05\x00" };
+    let signed: Signed<SavedAnswer> = decode_file(file, header)?;
     let saved = &signed.body;
     signed.verify("vfq/saved-answer/v4", trust.network(), saved.author)?;
     let inputs = Inputs::verify(saved.author, &saved.state, &saved.pin, &saved.policy, trust)?;

@@ -27,12 +27,16 @@ pub fn bind_statement<'a>(sql: &'a str, plan: &Plan, registry: &Registry) -> Res
         is_revoked: enrollment.is_revoked,
     });
     let resolutions = match plan {
-        Plan::Refined(list) | Plan::Masked(Some(list)) => Some(&list[..]),
-        Plan::OnDemand | Plan::Masked(None) => None,
+        Plan::Refined(list) => Some(&list[..]),
+        Plan::Masked(list) | Plan::MaskedSums(list) => list.as_deref(),
+        Plan::OnDemand => None,
     };
     let mut parts = Decomposition::for_owners(&query, schema.clone(), owners, resolutions)?;
-    if let Plan::Masked(_) = plan {
-        parts.add_masking_scans(&query, |id, key| registry.get_owner(id).holds_attribute(key))?;
+    if let Plan::Masked(_) | Plan::MaskedSums(_) = plan {
+        let counts_nonzero = matches!(plan, Plan::MaskedSums(_));
+        parts.add_masking_scans(&query, counts_nonzero, |id, key| {
+            registry.get_owner(id).holds_attribute(key)
+        })?;
     }
     let scan_indexes = assign_round_scans(&parts);
     let plan = BoundPlan::new(&query, parts, &scan_indexes);

@@ -45,6 +45,7 @@ pub enum Plan {
     OnDemand,
     Refined(Vec<Resolution>),
     Masked(Option<Vec<Resolution>>),
+    MaskedSums(Option<Vec<Resolution>>),
 }
 
 /// The encoded cells of each scan, and the encoded proof.

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use serde::{Serialize, Serializer};
 use vfq_core::ids::OwnerId;
-use vfq_plan::Plan;
 use vfq_plan::query::Term;
 use vfq_plan::table::{Cell, ResultColumn, ResultRow, ResultTable};
 use vfq_verify::answer::{Assurance, StatementSummary};
@@ -160,7 +159,7 @@ impl ReportTable {
 
 /// Returns whether the scans of `statement` count its patients.
 pub(super) fn counts_patients(statement: &StatementSummary) -> bool {
-    statement.query.patients.is_some() || matches!(statement.statement.plan, Plan::Masked(_))
+    statement.query.patients.is_some() || statement.statement.plan.is_masked()
 }
 
 fn serialize_names<S: Serializer>(

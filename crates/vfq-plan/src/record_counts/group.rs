@@ -97,9 +97,9 @@ impl<'a> GroupTraces<'a> {
         if let Some(trace) = self.find_aggregate(term, filter_index) {
             return trace.clone();
         }
-        let (record_count, patient_counts) = self.group.count_aggregate(term, filter_index);
+        let all = self.group.count_aggregate(term, filter_index);
+        let counts = self.group.count_nonzero_values(term, filter_index).unwrap_or(all);
         let cell = self.group.evaluate_filtered_term(term, filter_index).unwrap_or(Cell::Null);
-        let counts = (record_count, patient_counts);
         let mut divide_sum = |terms: [Term; 2]| {
             let [sum, count] = terms.map(|it| self.trace_aggregate(it, filter_index, differences));
             sum.product.divide_by(&count.product)
@@ -110,7 +110,9 @@ impl<'a> GroupTraces<'a> {
             Term::Sum(_) | Term::OwnerIdSum => self.add_factor(term, &cell, counts, differences),
             _ => self.add_factor(Term::CountRows, &cell, counts, differences),
         };
-        let trace = Trace { product, count: patient_counts[0], reads_window: false };
+        // A sum of zeros reveals the value of each of its records.
+        let (_, [count, _]) = if counts.0 > 0 { counts } else { all };
+        let trace = Trace { product, count, reads_window: false };
         self.aggregates.push(((term, filter_index), trace.clone()));
         trace
     }
@@ -133,8 +135,8 @@ impl<'a> GroupTraces<'a> {
             Cell::Integer(sum) if is_derived(attribute) => {
                 (Term::CountRows, (sum as u64, nonzero.1))
             }
-            // The records of a plain sum include those with 0, and must cancel against these.
-            _ if self.group.totals.has_sum(attribute) => {
+            // The records of a plain sum can include those with 0, and must cancel against these.
+            _ if self.group.totals.has_sum(attribute) && !self.group.counts_nonzero() => {
                 (Term::Sum(attribute), count_values(false))
             }
             _ => (Term::Sum(attribute), nonzero),
@@ -185,6 +187,29 @@ impl ResultGroup<'_> {
         let record_count = self.get_total(term, filter_index).non_null_count;
         let source = (filter_index, Quantity::for_term(term, &self.plan.schema));
         (record_count, self.bound_patients(source, record_count))
+    }
+
+    fn counts_nonzero(&self) -> bool {
+        self.plan.masking_scans.is_some_and(|scans| scans.counts_nonzero)
+    }
+
+    /// The same for the values other than 0, if `term` sums them and the plan counts them. Only
+    /// those with a patient key are known, so every other value counts.
+    fn count_nonzero_values(
+        &self,
+        term: Term,
+        filter_index: Option<usize>,
+    ) -> Option<(u64, [u64; 2])> {
+        let (Term::Sum(id) | Term::Average(id), true) = (term, self.counts_nonzero()) else {
+            return None;
+        };
+        let source = (filter_index, Quantity::PatientsWithNonzero(id));
+        let [keyed_count, nonzero_count] =
+            [(filter_index, Quantity::PatientsWithValue(id)), source]
+                .map(|source| self.totals.get_measure(source).total.sum as u64);
+        let zero_count = keyed_count.saturating_sub(nonzero_count);
+        let count = self.get_total(term, filter_index).non_null_count.saturating_sub(zero_count);
+        Some((count, self.bound_patients(source, count)))
     }
 
     /// The same for the values of a histogram, which must count each value if it `omits_zeros`.

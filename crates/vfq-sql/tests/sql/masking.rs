@@ -34,15 +34,21 @@ fn create_owner(records: &[Record], has_patient_key: bool) -> Owner {
 }
 
 /// Each pair of an age and a group has no patient, a few or many, and some pairs share them.
-fn generate_records(rng: &mut ChaCha8Rng) -> Vec<Record> {
+fn generate_records(rng: &mut ChaCha8Rng, has_zeros: bool) -> Vec<Record> {
     let mut records = Vec::new();
     for age in (1..=AGE_COUNT).map(|index| 10 * index) {
         let patient_counts = *[&[0, 0, 1, 2][..], &[0, 1, 15, 30], &[20, 30]].choose(rng).unwrap();
         for group in 1..=GROUP_COUNT {
             let first_patient = *[1, 1, 20, 10 * age + 100 * group].choose(rng).unwrap();
             let repeat_count = *[1, 1, 2, 12].choose(rng).unwrap();
+            let is_free = has_zeros && rng.random_bool(0.5);
             for patient in first_patient..first_patient + patient_counts.choose(rng).unwrap() {
-                let record = Record { patient, age, group, cents: rng.random_range(1..9) * 100 };
+                let record = Record {
+                    patient,
+                    age,
+                    group,
+                    cents: if is_free { 0 } else { rng.random_range(1..9) * 100 },
+                };
                 records.extend(vec![record; repeat_count]);
             }
         }
@@ -149,17 +155,22 @@ fn no_value_is_credited_with_more_patients_than_contribute_to_it() {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     let (mut small_counts, mut shown_counts) = ([0; SPELLING_COUNT], [0; SPELLING_COUNT]);
     for case in 0..400 {
-        let (records, has_key) = (generate_records(&mut rng), case % 4 > 0);
+        let (records, has_key) = (generate_records(&mut rng, case % 4 > 0), case % 4 > 0);
         let owner = create_owner(&records, has_key);
         let combination = Combination::generate(&mut rng);
-        let contributors = records.iter().filter(|record| combination.get_weight(record) != 0);
-        let contributor_count = match has_key {
-            true => BTreeSet::from_iter(contributors.map(|record| record.patient)).len(),
-            false => contributors.count(),
+        let count_contributors = |is_sum: bool| {
+            let contributors = (records.iter()).filter(|record| {
+                combination.get_weight(record) != 0 && (!is_sum || record.cents != 0)
+            });
+            match has_key {
+                true => BTreeSet::from_iter(contributors.map(|record| record.patient)).len(),
+                false => contributors.count(),
+            }
         };
         let condition = if case % 4 == 3 { "patient_id IS NOT NULL" } else { "age > 0" };
         for spelling in 0..SPELLING_COUNT - usize::from(!has_key) {
             let sql = combination.format_statement(spelling, condition);
+            let contributor_count = count_contributors(sql.contains("dispense_amount"));
             for row in owner.list_masked_rows(&sql) {
                 let value = row.cells.last().unwrap().to_float().unwrap_or(0.0);
                 if value.abs() < 1e-9 || value.is_nan() {
@@ -240,6 +251,18 @@ fn statistics_of_a_patient_count_rest_on_the_patients_who_have_any() {
     let outputs = "SUM(rare), AVG(rare), MAX(rare), STDDEV(rare), MIN(rare), SUM(old), AVG(old)";
     let actual = create_clinic().list_masking_counts(&format!("SELECT {outputs} FROM {counts}"));
     assert_eq!(actual, [1, 1, 1, 1, 141, 40, 40]);
+}
+
+#[test]
+fn sum_rests_on_the_patients_whose_value_is_not_zero() {
+    let owner = Owner::new([(50, 0); 40].into_iter().chain([(50, 900); 15]))
+        .with_patient_keys((1..=40).chain([40; 15]));
+    let outputs = "SUM(dispense_amount), AVG(dispense_amount), COUNT(dispense_amount), SUM(age), \
+        SUM(dispense_amount) FILTER (WHERE dispense_amount < 5)";
+    for clauses in ["", "WHERE patient_id IS NOT NULL", "HAVING COUNT(DISTINCT patient_id) > 0"] {
+        let actual = owner.list_masking_counts(&format!("SELECT {outputs} FROM records {clauses}"));
+        assert_eq!(actual, [1, 1, 40, 40, 40], "{clauses}");
+    }
 }
 
 #[test]

@@ -136,7 +136,7 @@ fn mask_counts_patients_without_changing_the_owners_or_the_level() {
     assert!(!later.stdout.contains("50000"), "{later:?}");
 
     // A study does not resume from a file whose statement ran without the mask.
-    let sql = "SELECT COUNT(*) FROM records WHERE owner_id < 2";
+    let sql = "SELECT SUM(days_supply) FROM records WHERE owner_id < 2";
     let mask = format!("--min-cell-count={record_count}");
     cluster.run_command("pin create --config DIR/steward.toml paper").assert_success();
     fs::create_dir(cluster.get_path("study")).unwrap();
@@ -165,10 +165,12 @@ fn mask_counts_patients_without_changing_the_owners_or_the_level() {
         (format!("SELECT age, COUNT(*) {groups}"), 2),
         (format!("SELECT age, COUNT(*) FILTER (WHERE age = 50) {groups}"), 2),
         (format!("SELECT age {groups}"), 2),
+        (format!("SELECT age, SUM(age) {groups}"), 2),
         (format!("SELECT age, COUNT(*) {groups} HAVING COUNT(*) >= 3"), 1),
     ] {
         let flags = ["--min-cell-count=11", "--save", &cluster.get_path("groups.vfq")];
         let report = cluster.run_query(&flags, &sql).assert_success().parse_json();
+        assert_eq!(cluster.list_reference_levels("groups.vfq"), ["proved"]);
         assert_eq!(report["rows"].as_array().unwrap().len(), expected_row_count, "{report}");
         assert_eq!(report["warnings"].to_string().contains("HAVING"), expected_row_count == 1);
         summarize("", "groups.vfq").assert_success();
