@@ -25,3 +25,5 @@ owners' limits would treat as one of values. An outer
 count of rows is 0, and shown, if its condition selects none. A sum of rates with different denominators does not cancel later.
 
 **Cost.** One more patient scan for each masked sum or mean. With an outer `SELECT`, the groups are traced on one thread, and their traces are kept until it ends.
+On 98,288 groups, evaluation took 1.5 to 2.5 s of CPU with an outer sum or a window, and 0.76 s without one, in a test build on a loaded
+machine. The previous release's optimized build took 0.7 to 0.8 s, and 0.48 s.
