@@ -43,6 +43,11 @@ fn names_each_unsupported_construct() {
             "two records",
         ),
         (
+            "SELECT COUNT(*) FROM (SELECT patient_id, MAX(a.age) AS age FROM records a
+             JOIN records b USING (patient_id) GROUP BY 1 HAVING age > 50)",
+            "ambiguous",
+        ),
+        (
             "SELECT COUNT(*) FROM (SELECT patient_id FROM records GROUP BY 1, FLOOR(age / 10) * 10 HAVING age > 45)",
             "must be in GROUP BY",
         ),

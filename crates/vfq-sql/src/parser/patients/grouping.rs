@@ -29,11 +29,11 @@ impl Scope<'_> {
             )
         };
         let is_visible = |output: &&NamedColumn| {
-            !self.get_patients().relation.columns.iter().any(|column| {
-                column.name.eq_ignore_ascii_case(&output.name)
-                    && !column.needs_table_name
-                    && is_grouped(column)
-            })
+            let mut columns = self.get_patients().relation.columns.iter().filter(|column| {
+                column.name.eq_ignore_ascii_case(&output.name) && !column.needs_table_name
+            });
+            // A name that several tables have stays ambiguous.
+            !columns.next().is_some_and(is_grouped) && columns.next().is_none()
         };
         let mut patients = self.get_patients().clone();
         patients.outer_columns.splice(..0, outputs.iter().rev().cloned());

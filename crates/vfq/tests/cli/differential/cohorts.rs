@@ -27,7 +27,8 @@ const REGRESSIONS: &[&str] = &[
     "SELECT COUNT(DISTINCT r.patient_id) FROM (SELECT patient_id, MIN(service_date) FILTER (WHERE FALSE) AS day
      FROM {r} GROUP BY 1) u JOIN records r USING (patient_id) WHERE r.service_date BETWEEN u.day + 1 AND u.day + 90::INTEGER",
     "SELECT COUNT(*) FROM (SELECT patient_id FROM {r} GROUP BY 1 HAVING BOOL_OR(sex = 'F' OR age > 99) AND COUNT_IF(sex = 'M') = 0)",
-    "SELECT sex, QUANTILE_CONT(dispense_amount, 0.35) FROM records WHERE dispense_amount < 10 GROUP BY 1 ORDER BY 1",
+    // DuckDB interpolates in doubles, which hold this fraction exactly.
+    "SELECT sex, QUANTILE_CONT(dispense_amount, 0.375) FROM records WHERE dispense_amount < 10 GROUP BY 1 ORDER BY 1",
 ];
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

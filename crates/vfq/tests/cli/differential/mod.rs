@@ -278,6 +278,7 @@ fn run_duckdb(cluster: &TestCluster, queries: impl Iterator<Item = String>) -> V
         if has_announced { ", dose: 'DECIMAL(18, 3)', lab_code: 'TEXT'" } else { "" };
     let setup = format!(
         "SET threads = 1;
+         SET enable_progress_bar = false;
          CREATE TABLE exported AS FROM read_csv('{path}', quote = '\"', sample_size = -1, types = {{
              dispense_amount: 'DECIMAL(18, 2)'{announced_types}}})"
     );
