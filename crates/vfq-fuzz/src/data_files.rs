@@ -69,6 +69,7 @@ fn check_file(input: &[u8]) -> Option<()> {
         options,
         key_secret: KeySecret([0; _]),
         is_released_source: false,
+        has_legacy_rules: false,
     };
     let batches: Result<Vec<_>, _> = RowReader::from_stream(input, &settings)
         .and_then(|reader| reader.take(MAX_BATCH_COUNT).collect());

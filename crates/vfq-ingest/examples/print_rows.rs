@@ -31,6 +31,7 @@ fn main() -> anyhow::Result<()> {
         options,
         key_secret: KeySecret([0; _]),
         is_released_source: false,
+        has_legacy_rules: false,
     };
     let mut row_count = 0;
     let report = LoadInput::open(&data_files, None)?.read_batches(&settings, |_, batch| {

@@ -37,8 +37,8 @@ mod value;
 pub use error::{ColumnError, FieldError, IngestError, KeyError, Position, ValueError};
 pub use format::set_decoder_panic_handler;
 pub use input::{
-    FileVersion, InputError, LoadInput, LoadReport, RecordLocations, has_complete_ending,
-    is_temporary_name,
+    FileVersion, InputError, InputIds, LoadInput, LoadReport, Part, RecordLocations,
+    check_table_logs, describe_parts, has_complete_ending, is_temporary_name,
 };
 pub use options::{
     AsOf, Condition, DateOrder, DecimalSeparator, Delimiter, IngestOptions, Int96Zone, IsoDate,

@@ -31,6 +31,8 @@ pub(crate) enum Notice {
     DeletedRow,
     MissingFooter,
     EmptyFile,
+    TruncatedPart,
+    UnterminatedFile,
     AbsentKey { column: String },
     MissingColumn { attribute: String },
     Converted { column: String, conversion: Conversion },
@@ -99,6 +101,14 @@ impl fmt::Display for Notice {
                 write!(formatter, "files in which no object has the declared key {column:?}")
             }
             Self::EmptyFile => write!(formatter, "empty files skipped"),
+            Self::TruncatedPart => write!(
+                formatter,
+                "compressed or Parquet files of 0 bytes skipped, whose copy may have failed"
+            ),
+            Self::UnterminatedFile => write!(
+                formatter,
+                "files without a final line break, whose last value is truncated if their writer failed"
+            ),
             Self::Converted { column, conversion } => {
                 let description = match conversion {
                     Conversion::NullMarker => "markers such as N/A stored as NULL",

@@ -19,7 +19,7 @@ use crate::key_secret::KeySecret;
 use crate::number::is_scientific_integer;
 use crate::options::IngestOptions;
 use crate::partition::Partition;
-use crate::value::is_null_marker;
+use crate::value::{is_null_marker, parse_flag};
 
 const ISO_DATE_SIZE_BYTES: usize = "2024-12-31".len();
 
@@ -28,6 +28,8 @@ const ISO_DATE_SIZE_BYTES: usize = "2024-12-31".len();
 pub(crate) struct RecordKeys {
     /// The keyed hash of each row's key.
     pub hashes: Vec<u128>,
+    /// As [`vfq_store::LoadBatch::key_aliases`].
+    pub aliases: Vec<(u128, u128)>,
     /// The version of each row.
     pub versions: Vec<RecordVersion>,
 }
@@ -37,6 +39,8 @@ pub(crate) struct RecordKeys {
 pub(crate) struct RowKey {
     is_deleted: bool,
     hash: Option<u128>,
+    /// The hash without fractions of several zeros, if the key has any.
+    alias: Option<u128>,
     version: Option<RecordVersion>,
     /// The index of the invalid column in [`KeyReader::names`], and the cause.
     pub error: Option<(usize, KeyError)>,
@@ -56,6 +60,8 @@ pub(crate) struct KeyReader {
     /// For each of `names`, the field of a row that lacks the column.
     default_fields: Vec<Vec<u8>>,
     pub secret: KeySecret,
+    /// As [`crate::ReadSettings::has_legacy_rules`].
+    pub has_legacy_rules: bool,
 }
 
 /// The conditions on one column.
@@ -77,11 +83,13 @@ impl RowKey {
 impl RecordKeys {
     pub fn push_key(&mut self, key: &RowKey) {
         self.hashes.extend(key.hash);
+        self.aliases.extend(key.hash.zip(key.alias));
         self.versions.extend(key.version);
     }
 
     pub fn append_keys(&mut self, other: Self) {
         self.hashes.extend(other.hashes);
+        self.aliases.extend(other.aliases);
         self.versions.extend(other.versions);
     }
 }
@@ -113,13 +121,14 @@ impl KeyReader {
             deletion_rules,
             deletes_all_rows,
             secret,
+            has_legacy_rules: false,
         }
     }
 
     /// Whether the column with `index` in `names` is one of `--delete-if` that keeps a row without it.
     pub fn is_optional_column(&self, index: usize) -> bool {
         let rule_index = index.checked_sub(self.key_column_count + self.version_column_count);
-        rule_index.is_some_and(|index| !self.deletion_rules[index].matches_field(b""))
+        rule_index.is_some_and(|index| !self.deletion_rules[index].matches_field(b"", false))
     }
 
     /// Reads one row. `get_field` takes an index into `names`, and returns `None` if the row lacks
@@ -131,11 +140,18 @@ impl KeyReader {
         let first_rule_index = self.key_column_count + self.version_column_count;
         let mut rules = self.deletion_rules.iter().zip(first_rule_index..);
         let is_deleted = self.deletes_all_rows
-            || rules.any(|(rule, index)| rule.matches_field(trim_field(&get_field(index))));
+            || rules.any(|(rule, index)| {
+                rule.matches_field(trim_field(&get_field(index)), self.has_legacy_rules)
+            });
         let mut row = RowKey { is_deleted, ..RowKey::default() };
         if self.key_column_count > 0 {
-            match self.hash_key(get_field) {
-                Ok(hash) => row.hash = Some(hash),
+            match self.hash_key(get_field, false) {
+                Ok((hash, has_zero_fraction)) => {
+                    row.hash = Some(hash);
+                    if has_zero_fraction {
+                        row.alias = self.hash_key(get_field, true).ok().map(|(hash, _)| hash);
+                    }
+                }
                 Err(error) => row.error = Some(error),
             }
         }
@@ -154,23 +170,32 @@ impl KeyReader {
         Some(IngestError::InvalidKey { position, column: self.names[index].clone(), cause })
     }
 
+    /// Also returns whether any field has a fraction that `removes_fractions` removes.
     #[inline]
     fn hash_key<'a>(
         &self,
         get_field: impl Fn(usize) -> Cow<'a, [u8]>,
-    ) -> Result<u128, (usize, KeyError)> {
+        removes_fractions: bool,
+    ) -> Result<(u128, bool), (usize, KeyError)> {
         let (mut hasher, mut is_empty) = (SipHasher24::new_with_key(&self.secret.0), true);
+        let mut has_zero_fraction = false;
         for index in 0..self.key_column_count {
             let field = get_field(index);
             if is_rounded_integer(field.trim_ascii()) {
                 return Err((index, KeyError::RoundedKey));
             }
             let text = trim_field(&field);
+            let integer = remove_zero_fraction(text);
+            has_zero_fraction |= integer.len() < text.len();
+            let text = if removes_fractions { integer } else { text };
             is_empty &= is_null(text);
             hasher.write(&(text.len() as u64).to_le_bytes());
             hasher.write(text);
         }
-        if is_empty { Err((0, KeyError::EmptyKey)) } else { Ok(hasher.finish128().as_u128()) }
+        match is_empty {
+            true => Err((0, KeyError::EmptyKey)),
+            false => Ok((hasher.finish128().as_u128(), has_zero_fraction)),
+        }
     }
 
     fn parse_version<'a>(
@@ -192,19 +217,31 @@ impl KeyReader {
 impl DeletionRule {
     /// Case is ignored, since formats differ in `true` and `True`.
     #[inline]
-    fn matches_field(&self, field: &[u8]) -> bool {
+    fn matches_field(&self, field: &[u8], has_legacy_rules: bool) -> bool {
         let is_equal = |text: &String| match text.as_bytes() {
             [] => is_null(field),
-            text => trim_field(text).eq_ignore_ascii_case(field),
+            text if has_legacy_rules => trim_field(text).eq_ignore_ascii_case(field),
+            text => {
+                is_same_flag(remove_zero_fraction(trim_field(text)), remove_zero_fraction(field))
+            }
         };
         self.deleted_texts.iter().any(is_equal)
             || !self.kept_texts.is_empty() && !self.kept_texts.iter().any(is_equal)
     }
 }
 
+/// A word such as `true` equals every spelling of its boolean. Two single characters can be different
+/// codes, as `F` and `N` are.
+#[inline]
+fn is_same_flag(text: &[u8], field: &[u8]) -> bool {
+    text.eq_ignore_ascii_case(field)
+        || text.len().max(field.len()) > 1
+            && parse_flag(text).is_some_and(|flag| parse_flag(field) == Some(flag))
+}
+
 /// NULL precedes every value. A timestamp counts nanoseconds. Without an offset it is in UTC, so that no option changes it.
 fn parse_version_field(field: &[u8]) -> Option<i128> {
-    let text = trim_field(field);
+    let text = remove_zero_fraction(trim_field(field));
     if is_null(text) {
         return Some(NO_VERSION[0]);
     }
@@ -237,6 +274,20 @@ fn trim_field(field: &[u8]) -> &[u8] {
             &field[..field.len() - ".0".len()]
         }
         field => field,
+    }
+}
+
+/// Returns `703` for `703.000`, as which databases export an integer of a DECIMAL column.
+#[inline]
+fn remove_zero_fraction(text: &[u8]) -> &[u8] {
+    let zero_count = text.iter().rev().take_while(|&&byte| byte == b'0').count();
+    match &text[..text.len() - zero_count] {
+        [b'-' | b'0'..=b'9', digits @ .., b'.']
+            if zero_count > 0 && digits.iter().all(u8::is_ascii_digit) =>
+        {
+            &text[..=digits.len()]
+        }
+        _ => text,
     }
 }
 

@@ -93,6 +93,8 @@ pub struct LoadBatch {
     /// The keyed hashes of the keys. Required if the load has key columns.
     #[serde(with = "key_bytes")]
     pub keys: Vec<u128>,
+    /// Any number of `keys` that have a fraction of several zeros, each with its hash without that.
+    pub key_aliases: Vec<(u128, u128)>,
     /// Required if the load is versioned.
     pub versions: Vec<RecordVersion>,
     /// Marks the records that are not stored, and whose key is deleted. A `delete` needs none.
@@ -116,6 +118,19 @@ pub struct CommitRequest {
     pub is_dry_run: bool,
     /// The code of the only plan that may be stored. It overrides the guards.
     pub confirm_code: Option<String>,
+    /// The files with records, if the load is an append with neither a key nor a label.
+    pub parts: Vec<InputPart>,
+}
+
+/// One file of an input.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InputPart {
+    /// The index of the file in the input.
+    pub file_index: usize,
+    /// The `input_id` of a load of only this file.
+    pub id: LoadId,
+    /// `id`, and any other `input_id` with which an earlier release can have stored the file.
+    pub load_ids: Vec<LoadId>,
 }
 
 impl VersionKind {
@@ -180,6 +195,7 @@ impl CommitRequest {
             skips_undone: false,
             is_dry_run: false,
             confirm_code: None,
+            parts: Vec::new(),
         }
     }
 }

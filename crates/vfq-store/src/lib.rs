@@ -24,7 +24,7 @@ pub mod testing;
 mod tests;
 
 pub use declaration::{
-    CommitRequest, DateRange, Declaration, GuardLimits, LoadBatch, LoadMode, NO_VERSION,
+    CommitRequest, DateRange, Declaration, GuardLimits, InputPart, LoadBatch, LoadMode, NO_VERSION,
     RecordVersion, VersionKind,
 };
 pub use engine::{

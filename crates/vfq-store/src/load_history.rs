@@ -75,10 +75,7 @@ impl LoadHistory {
         let first_rows = first_rows.take(target.map_or(0, |_| MAX_FIRST_ROWS));
         let first_rows = Vec::from_iter(first_rows);
         let end = target.unwrap_or(loads).position;
-        let depends_on_rules = rows.loads.iter().any(|load| {
-            load.is_patient_deletion()
-                || load.get_declaration().is_some_and(|load| load.is_versioned)
-        });
+        let depends_on_rules = rows.loads.iter().any(|load| load.get_declaration().is_some());
         let legacy_change_count =
             depends_on_rules.then(|| base.map_or(0, Self::get_legacy_change_count));
         Self {

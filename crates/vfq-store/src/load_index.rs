@@ -12,6 +12,7 @@ use vfq_files::record_log::{Extent, scan_readable_records};
 
 use crate::format::block::Block;
 use crate::format::{HeldAttribute, LoadRecord, LoadRole, RowRecord, Source, hash_column};
+use crate::load::LoadId;
 use crate::load_list::{DamagedLoad, LoadEntry, LoadList};
 use crate::position::Position;
 
@@ -43,6 +44,8 @@ pub struct LoadIndex {
     pub attributes: BTreeMap<AttributeId, HeldAttribute>,
     /// The records of patient spellings, in the order of the file.
     pub spelling_extents: Vec<Extent>,
+    /// The content of each [`RowRecord::Parts`].
+    pub part_ids: Arc<HashMap<LoadId, Vec<LoadId>>>,
     /// For each announced attribute that has values, the first rows of the loads with those.
     pub loads_by_attribute: BTreeMap<AttributeId, BTreeSet<u64>>,
 }
@@ -154,6 +157,9 @@ impl LoadIndex {
                 });
             }
             RowRecord::PatientSpellings(_) => self.spelling_extents.push(extent),
+            RowRecord::Parts { load_id, part_ids } => {
+                Arc::make_mut(&mut self.part_ids).insert(*load_id, part_ids.clone());
+            }
             _ => unreachable!("only `into_load` reads the records of earlier releases"),
         }
         self.file_length = extent.byte_range().end;

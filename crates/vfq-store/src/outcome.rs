@@ -16,6 +16,9 @@ pub enum LoadOutcome {
     /// Nothing was stored, because this load has the identity. It is undone only if the request
     /// had `skips_undone`.
     Duplicate(LoadSummary),
+    /// Nothing was stored, because each of these loads holds the files with these indexes. The other
+    /// files must be sent as a load of their own.
+    StoredParts(Vec<(LoadSummary, Vec<usize>)>),
     /// Nothing was stored, because the request was a dry run.
     Planned(Plan),
     /// Nothing was stored, because the plan has violations or is not the confirmed one.

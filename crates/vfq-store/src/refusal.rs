@@ -57,11 +57,8 @@ pub enum Refusal {
     OtherRepetition { load_number: u64, name: String },
     #[error("service_date {} is outside the range of --from and --to", format_date(*date))]
     OutsideRange { record_index: u64, date: Option<i64> },
-    #[error(
-        "two records have one key and version, but differ. Add --version-column if the later one \
-         wins, or --multirow-keys if a key has several rows"
-    )]
-    ConflictingRecords { record_index: u64, other_record_index: u64 },
+    #[error("two records have one key and version, but differ. {}", advise_on_conflict(*is_versioned))]
+    ConflictingRecords { record_index: u64, other_record_index: u64, is_versioned: bool },
     #[error(
         "the record's version is an integer and another version of its key is a timestamp, or the \
          reverse, so neither is later. After a change of --version-column, load a complete export \
@@ -151,7 +148,7 @@ impl Refusal {
             | Self::ChangedRecords { record_index, .. } => {
                 vec![record_index]
             }
-            Self::ConflictingRecords { record_index, other_record_index } => {
+            Self::ConflictingRecords { record_index, other_record_index, .. } => {
                 vec![record_index, other_record_index]
             }
             _ => Vec::new(),
@@ -161,4 +158,19 @@ impl Refusal {
 
 fn describe_key(columns: &[String]) -> String {
     if columns.is_empty() { "no key".into() } else { format!("the key {}", columns.join(", ")) }
+}
+
+/// A change feed has a version, and `--multirow-keys` would store both images of each of its updates.
+fn advise_on_conflict(is_versioned: bool) -> &'static str {
+    match is_versioned {
+        true => {
+            "If they are the before and after images of a change, omit the before images from the \
+             export. If the later one wins, add a --version-column that orders them. If both count, \
+             as the lines of a claim do, add an --id-column that tells them apart"
+        }
+        false => {
+            "Add --version-column if the later one wins, as in a change feed, or --multirow-keys if \
+             both count, as the lines of a claim do"
+        }
+    }
 }

@@ -144,6 +144,21 @@ pub enum IngestError {
     RowCount { expected: u64, actual: u64 },
     #[error("the compressed stream is incomplete or damaged ({0}); export or copy the file again")]
     InvalidCompression(std::io::Error),
+    #[error(
+        "zero bytes follow a complete gzip member, and may have replaced later members in a crash; \
+         export the file again, or decompress it with gzip -d if they are padding"
+    )]
+    ZeroedGzipEnd,
+    #[error(
+        "it has 0 bytes, which no compressed or Parquet file has, so its rows may be lost; export or \
+         copy it again, or remove it if it had none"
+    )]
+    TruncatedPart,
+    #[error(
+        "its path and the target of a link in that path give the partition {column:?} different \
+         values; remove the link, or copy the file"
+    )]
+    ConflictingPartition { column: String },
     #[error("the file changed while it was being read")]
     ChangedFile,
     #[error(

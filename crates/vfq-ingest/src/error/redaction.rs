@@ -100,6 +100,9 @@ impl IngestError {
             | Self::AsOfMismatch { .. }
             | Self::RowCount { .. }
             | Self::InvalidCompression(_)
+            | Self::ZeroedGzipEnd
+            | Self::TruncatedPart
+            | Self::ConflictingPartition { .. }
             | Self::ChangedFile
             | Self::UnterminatedLine { .. }
             | Self::EmptyDirectory

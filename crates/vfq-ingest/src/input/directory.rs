@@ -6,28 +6,36 @@ use std::path::{Path, PathBuf};
 use glob::Pattern;
 
 use super::InputError;
+use super::table_logs::{check_job_marker, check_table_logs, check_table_root};
 use crate::error::IngestError;
 
-/// Names whose presence means that the directory's files are not its table, each with a hint.
-const UNREADABLE_LAYOUTS: [(&str, &str, &str); 3] = [
-    ("_delta_log", "part of a Delta table, whose files include removed rows", "export the table"),
-    (".hoodie", "part of a Hudi table, whose files include removed rows", "export the table"),
-    ("_temporary", "left by a job that has not finished", "wait for it, or remove the directory"),
-];
 /// The extensions of files that are still being written.
 const TEMPORARY_EXTENSIONS: [&str; 6] =
     ["part", "partial", "filepart", "tmp", "crdownload", "_copying_"];
 /// Ends a cycle of symbolic links.
 pub const MAX_DEPTH: usize = 32;
 
+/// The two paths of a file or a directory.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ResolvedPath {
+    /// As the user has written it.
+    pub written: PathBuf,
+    /// Absolute and without links. Every read uses it, so a link that changes meanwhile has no effect.
+    pub real: PathBuf,
+}
+
 /// Returns the files in and below `directory` whose names match `pattern`, in the order of their
-/// paths. Names that start with `.` or `_` are metadata, unless they name a partition.
+/// paths. A name that starts with `.` is hidden. One with `_` is metadata, unless it names a partition.
 pub fn list_data_files(
     directory: &Path,
     pattern: Option<&Pattern>,
-) -> Result<Vec<PathBuf>, InputError> {
+) -> Result<Vec<ResolvedPath>, InputError> {
+    let real =
+        directory.canonicalize().map_err(|error| InputError::new(directory.display(), error))?;
+    check_table_logs(&real)?;
     let mut paths = Vec::new();
-    add_data_files(directory, pattern, MAX_DEPTH, &mut paths)?;
+    let directory = ResolvedPath { written: directory.into(), real };
+    add_data_files(&directory, pattern, MAX_DEPTH, &mut paths)?;
     paths.sort();
     Ok(paths)
 }
@@ -41,28 +49,29 @@ pub fn is_temporary_name(name: &str) -> bool {
 }
 
 fn add_data_files(
-    directory: &Path,
+    directory: &ResolvedPath,
     pattern: Option<&Pattern>,
     max_depth: usize,
-    paths: &mut Vec<PathBuf>,
+    paths: &mut Vec<ResolvedPath>,
 ) -> Result<(), InputError> {
-    let entries = fs::read_dir(directory).and_then(Iterator::collect::<Result<Vec<_>, _>>);
-    for entry in entries.map_err(|error| InputError::new(directory.display(), error))? {
-        let (path, name) = (entry.path(), entry.file_name().to_string_lossy().into_owned());
-        let report_format = |description, hint| {
-            InputError::new(path.display(), IngestError::UnsupportedFormat { description, hint })
-        };
-        if let Some(&(_, description, hint)) =
-            UNREADABLE_LAYOUTS.iter().find(|layout| layout.0 == name)
-        {
-            return Err(report_format(description, hint));
-        }
-        if name.starts_with(['.', '_']) && !name.contains('=') {
+    let entries = fs::read_dir(&directory.real).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+    for entry in entries.map_err(|error| InputError::new(directory.written.display(), error))? {
+        let written = directory.written.join(entry.file_name());
+        let name = entry.file_name().to_string_lossy().into_owned();
+        let report_error = |cause: IngestError| InputError::new(written.display(), cause);
+        let report_format =
+            |description, hint| report_error(IngestError::UnsupportedFormat { description, hint });
+        check_job_marker(&directory.real, &name).map_err(report_error)?;
+        if name.starts_with('.') || name.starts_with('_') && !name.contains('=') {
             continue;
         }
-        let metadata =
-            fs::metadata(&path).map_err(|error| InputError::new(path.display(), error))?;
+        let is_link = entry.file_type().map_err(|error| report_error(error.into()))?.is_symlink();
+        let real = if is_link { entry.path().canonicalize() } else { Ok(entry.path()) };
+        let real = real.map_err(|error| report_error(error.into()))?;
+        let metadata = fs::metadata(&real).map_err(|error| report_error(error.into()))?;
+        let path = ResolvedPath { written: written.clone(), real };
         if metadata.is_dir() {
+            if is_link { check_table_logs(&path.real) } else { check_table_root(&path.real) }?;
             let nested = || report_format("nested too deeply", "remove any cycle of links");
             add_data_files(&path, pattern, max_depth.checked_sub(1).ok_or_else(nested)?, paths)?;
         } else if pattern.is_some_and(|pattern| !pattern.matches(&name)) {

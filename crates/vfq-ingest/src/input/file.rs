@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::{File, Metadata};
-use std::io::{self, Read, Seek};
+use std::io::{self, Read};
 use std::os::fd::AsFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -10,18 +10,18 @@ use std::path::{Path, PathBuf};
 use vfq_store::{ContentHasher, LoadId};
 
 use super::compression::{decompress, is_compressed};
-use super::directory::MAX_DEPTH;
+use super::directory::{MAX_DEPTH, ResolvedPath};
+use super::ending::EndingRecorder;
 use super::spool::Spool;
 use crate::error::IngestError;
 use crate::format::{MAX_ROW_SIZE_BYTES, PARQUET_MAGIC, open_parquet_file, open_stream};
-use crate::partition::Partition;
+use crate::partition::PathPartitions;
 use crate::reader::{ReadSettings, RowReader};
 
-/// The last bytes of a complete text: a line break in UTF-8 or UTF-16, or Ctrl-Z.
-const COMPLETE_ENDINGS: [&[u8]; 4] = [b"\n", b"\r", b"\n\0", b"\x1a"];
-/// The number of bytes at the start of a file that show its format.
-const START_SIZE_BYTES: usize = 256;
-const ENDING_SIZE_BYTES: u64 = 4;
+/// The extensions of the formats whose files always have a header.
+const BINARY_EXTENSIONS: [&str; 6] = ["gz", "gzip", "zst", "zstd", "parquet", "parq"];
+/// No compressor writes a larger file for an empty input.
+const MAX_EMPTY_SIZE_BYTES: u64 = 4096;
 const MAX_SMALL_SIZE_BYTES: u64 = 1 << 20;
 
 /// A text that changes whenever a file is written or replaced.
@@ -32,6 +32,13 @@ pub struct DataFile {
     /// The name for messages.
     pub name: String,
     pub content: Content,
+    pub partitions: PathPartitions,
+}
+
+/// What a complete read has found about the decompressed bytes.
+pub struct ContentSummary {
+    pub id: LoadId,
+    pub ends_after_row: bool,
 }
 
 pub enum Content {
@@ -78,18 +85,42 @@ impl DataFile {
 
     /// Opens `path`, or standard input for `-`. A pipe is read to its end.
     pub fn open(path: &Path) -> Result<Self, IngestError> {
-        let content = if path == "-" {
-            Content::from_pipe(io::stdin().as_fd().try_clone_to_owned()?.into())?
-        } else {
-            let file = File::open(path)?;
-            match file.metadata()? {
-                metadata if metadata.is_file() => {
-                    Content::File { absolute_path: std::path::absolute(path)?, metadata }
-                }
-                _ => Content::from_pipe(file)?,
-            }
+        let pipe = match path == "-" {
+            true => io::stdin().as_fd().try_clone_to_owned()?.into(),
+            false => File::open(path)?,
         };
-        Ok(Self { name: Self::format_name(path), content })
+        // A shell's here-document is a regular file that has no path.
+        if path != "-"
+            && pipe.metadata()?.is_file()
+            && let Ok(real) = path.canonicalize()
+        {
+            return Self::open_regular_file(&ResolvedPath { written: path.into(), real });
+        }
+        let (name, partitions) = (Self::format_name(path), PathPartitions::default());
+        Ok(Self { name, content: Content::from_pipe(pipe)?, partitions })
+    }
+
+    pub fn open_regular_file(
+        ResolvedPath { written, real }: &ResolvedPath,
+    ) -> Result<Self, IngestError> {
+        Ok(Self {
+            name: Self::format_name(written),
+            content: Content::File { absolute_path: real.clone(), metadata: real.metadata()? },
+            partitions: PathPartitions::new(written, real)?,
+        })
+    }
+
+    /// Whether the file has no bytes after decompression. The load reports any error.
+    pub fn is_empty(&self) -> bool {
+        self.get_metadata().is_some_and(|metadata| metadata.len() <= MAX_EMPTY_SIZE_BYTES)
+            && matches!(self.open_content().and_then(|mut content| content.read(&mut [0])), Ok(0))
+    }
+
+    /// Whether the file has 0 bytes, although its name has a format in which no file does.
+    pub fn lacks_header(&self) -> bool {
+        let extension = Path::new(&self.name).extension().unwrap_or_default();
+        self.get_metadata().is_some_and(|metadata| metadata.len() == 0)
+            && BINARY_EXTENSIONS.iter().any(|known| extension.eq_ignore_ascii_case(known))
     }
 
     /// Whether the file is too small for several threads.
@@ -104,18 +135,16 @@ impl DataFile {
         }
     }
 
-    /// Passes the file's reader to `read_rows`, which must exhaust it. Also returns the hash of the
-    /// decompressed bytes.
+    /// Passes the file's reader to `read_rows`, which must exhaust it.
     pub fn read<T>(
         &self,
         settings: &ReadSettings,
         read_rows: impl FnOnce(RowReader<'_>) -> Result<T, IngestError>,
-    ) -> Result<(T, LoadId), IngestError> {
+    ) -> Result<(T, ContentSummary), IngestError> {
         let (options, mut magic) = (&settings.options, [0; PARQUET_MAGIC.len()]);
-        let mapping = settings.create_mapping(match &self.content {
-            Content::File { absolute_path, .. } => Partition::from_path(absolute_path),
-            Content::Pipe(_) => Partition::default(),
-        })?;
+        let PathPartitions { resolved, legacy, .. } = &self.partitions;
+        let partition = if settings.has_legacy_rules { legacy } else { resolved };
+        let mapping = settings.create_mapping(partition.clone())?;
         let result = (|| {
             if let Content::File { absolute_path, .. } = &self.content
                 && let file = File::open(absolute_path)?
@@ -130,13 +159,16 @@ impl DataFile {
                     let output = read_rows(RowReader::new(source, mapping, settings)?)?;
                     let content_id =
                         hasher.map(|hasher| hasher.join().expect("hashing does not panic"));
-                    Ok((output, content_id.unwrap_or_else(|| self.compute_content_id())?))
+                    let id = content_id.unwrap_or_else(|| self.compute_content_id())?;
+                    Ok((output, ContentSummary { id, ends_after_row: true }))
                 });
             }
-            let mut hasher = ContentHasher::new(self.open_content()?);
+            let mut content = EndingRecorder::new(self.open_content()?);
+            let mut hasher = ContentHasher::new(&mut content);
             let result = open_stream(&mut hasher, &mapping, options)
                 .and_then(|source| read_rows(RowReader::new(source, mapping, settings)?));
-            Ok((result?, hasher.finish()?))
+            let (output, id) = (result?, hasher.finish()?);
+            Ok((output, ContentSummary { id, ends_after_row: content.ends_after_row() }))
         })();
         self.check_version().and(result)
     }
@@ -146,20 +178,10 @@ impl DataFile {
         Ok(ContentHasher::new(self.open_content()?).finish()?)
     }
 
-    /// Whether the file ends after a whole row.
-    pub fn has_complete_ending(&self) -> io::Result<bool> {
-        let spool = match &self.content {
-            Content::File { absolute_path, .. } => return has_complete_ending(absolute_path),
-            Content::Pipe(spool) => spool,
-        };
-        let ending_offset = spool.size_bytes().saturating_sub(ENDING_SIZE_BYTES);
-        ends_after_row(spool.open_reader(0), spool.open_reader(ending_offset))
-    }
-
     fn open_content(&self) -> io::Result<Box<dyn Read + Send + '_>> {
         match &self.content {
             Content::File { absolute_path, .. } => decompress(File::open(absolute_path)?),
-            Content::Pipe(spool) => decompress(spool.open_reader(0)),
+            Content::Pipe(spool) => decompress(spool.open_reader()),
         }
     }
 
@@ -193,24 +215,6 @@ impl Content {
     }
 }
 
-/// Whether the regular file at `path` ends after a whole row, or has a format with its own trailer.
-pub fn has_complete_ending(path: &Path) -> io::Result<bool> {
-    let mut ending = File::open(path)?;
-    ending.seek(io::SeekFrom::Start(ending.metadata()?.len().saturating_sub(ENDING_SIZE_BYTES)))?;
-    ends_after_row(File::open(path)?, ending)
-}
-
 fn list_change_markers(metadata: &Metadata) -> [u64; 4] {
     [metadata.ino(), metadata.len(), metadata.ctime() as u64, metadata.ctime_nsec() as u64]
-}
-
-fn ends_after_row(start: impl Read, ending: impl Read) -> io::Result<bool> {
-    let (mut first_bytes, mut last_bytes) = (Vec::new(), Vec::new());
-    start.take(START_SIZE_BYTES as u64).read_to_end(&mut first_bytes)?;
-    ending.take(ENDING_SIZE_BYTES).read_to_end(&mut last_bytes)?;
-    let is_json = first_bytes.iter().find(|byte| byte.is_ascii_graphic()) == Some(&b'{');
-    Ok(COMPLETE_ENDINGS.iter().any(|ending| last_bytes.ends_with(ending))
-        || is_compressed(&first_bytes)
-        || is_json && last_bytes.ends_with(b"}")
-        || first_bytes.starts_with(&PARQUET_MAGIC) && last_bytes.ends_with(&PARQUET_MAGIC))
 }

@@ -2,9 +2,12 @@
 
 mod compression;
 mod directory;
+mod ending;
 mod file;
+mod identity;
 mod locations;
 mod spool;
+mod table_logs;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::io;
@@ -12,21 +15,23 @@ use std::path::{Path, PathBuf};
 
 use glob::Pattern;
 use rayon::prelude::*;
-use serde::Serialize;
-use vfq_core::encoding::encode;
 use vfq_store::LoadId;
 
 pub use self::directory::is_temporary_name;
 use self::directory::list_data_files;
-use self::file::DataFile;
-pub use self::file::{FileVersion, has_complete_ending};
+pub use self::ending::has_complete_ending;
+pub use self::file::FileVersion;
+use self::file::{ContentSummary, DataFile};
+pub use self::identity::{InputIds, Part, describe_parts};
+use self::identity::{PartitionValues, combine_ids};
 pub use self::locations::RecordLocations;
+pub use self::table_logs::check_table_logs;
 use crate::columns::find_matches;
 use crate::error::{ColumnError, IngestError};
 use crate::key_secret::KeySecret;
 use crate::notice::{Notice, Notices};
-use crate::options::IngestOptions;
-use crate::partition::Partition;
+use crate::options::{IngestOptions, LoadMode};
+use crate::partition::{Partition, PathPartitions};
 use crate::reader::{ReadSettings, RowReader, SourceBatch};
 
 /// The most files that are read in parallel, and the most rows of each.
@@ -40,8 +45,8 @@ pub struct LoadInput {
     /// The name that the owner stores, which does not depend on the working directory.
     pub absolute_name: String,
     files: Vec<DataFile>,
-    /// The number of files without bytes in the directories, as jobs write for empty partitions.
-    empty_file_count: u64,
+    /// The files without content in the directories, as jobs write for empty partitions.
+    empty_files: Vec<DataFile>,
 }
 
 /// A reason why a file or a directory cannot be loaded.
@@ -56,10 +61,10 @@ pub struct InputError {
 
 /// What a load's input has besides rows.
 pub struct LoadReport {
-    /// The hash of the decompressed bytes.
-    pub content_id: LoadId,
-    /// The same with the values of the directories, if any of them supplies a column.
-    pub partitioned_id: Option<LoadId>,
+    /// One element for each file.
+    pub parts: Vec<Part>,
+    /// The indexes of the files that end inside a line.
+    unterminated_indexes: Vec<usize>,
     /// The options that the input has determined, for a saved mapping.
     pub inferred_options: IngestOptions,
     notices: Notices,
@@ -67,10 +72,13 @@ pub struct LoadReport {
 
 /// What one file has besides rows.
 struct FileReport {
+    /// The number of rows and deletions.
     row_count: u64,
+    deletion_count: u64,
     notices: Notices,
     inferred_options: IngestOptions,
-    partition_values: Vec<(String, String)>,
+    /// The columns that the directories can supply.
+    absent_names: Vec<String>,
     /// The keys of a JSON file, whose presence is checked for all files together.
     unchecked_names: Option<Vec<String>>,
 }
@@ -79,7 +87,7 @@ struct FileReport {
 struct BufferedFile {
     batches: Vec<SourceBatch>,
     report: FileReport,
-    content_id: LoadId,
+    content: ContentSummary,
 }
 
 impl InputError {
@@ -93,24 +101,18 @@ impl LoadInput {
     /// Opens `paths`, where `-` is standard input. A pipe is read to its end. In a directory, only
     /// the files whose names match `file_pattern` are used.
     pub fn open(paths: &[PathBuf], file_pattern: Option<&Pattern>) -> Result<Self, InputError> {
-        let open_file = |path: &PathBuf| {
-            DataFile::open(path)
-                .map_err(|cause| InputError::new(DataFile::format_name(path), cause))
-        };
-        let (mut files, mut empty_file_count, mut absolute_names) = (Vec::new(), 0, Vec::new());
+        let (mut files, mut empty_files, mut absolute_names) = (Vec::new(), Vec::new(), Vec::new());
         for path in paths {
             let first_index = files.len();
             if path != "-" && path.is_dir() {
                 for path in list_data_files(path, file_pattern)? {
-                    match open_file(&path)? {
-                        file if file.get_metadata().is_some_and(|metadata| metadata.len() == 0) => {
-                            empty_file_count += 1;
-                        }
-                        file => files.push(file),
-                    }
+                    let file = DataFile::open_regular_file(&path)
+                        .map_err(|cause| InputError::new(path.written.display(), cause))?;
+                    if file.is_empty() { &mut empty_files } else { &mut files }.push(file);
                 }
             } else {
-                files.push(open_file(path)?);
+                let report_error = |cause| InputError::new(DataFile::format_name(path), cause);
+                files.push(DataFile::open(path).map_err(report_error)?);
             }
             let file = (files.get(first_index))
                 .ok_or_else(|| InputError::new(path.display(), IngestError::EmptyDirectory))?;
@@ -119,7 +121,7 @@ impl LoadInput {
         }
         let names = Vec::from_iter(paths.iter().map(|path| DataFile::format_name(Path::new(path))));
         let (name, absolute_name) = (summarize_names(&names), summarize_names(&absolute_names));
-        Ok(Self { name, absolute_name, files, empty_file_count })
+        Ok(Self { name, absolute_name, files, empty_files })
     }
 
     /// Returns the name of the file with `file_index`, unless that is the name of the whole input.
@@ -128,8 +130,8 @@ impl LoadInput {
     }
 
     /// Rejects a pipe that ends inside a line, and with `checks_files` such a file too.
-    pub fn check_endings(&self, checks_files: bool) -> Result<(), InputError> {
-        for file in &self.files {
+    pub fn check_endings(&self, report: &LoadReport, checks_files: bool) -> Result<(), InputError> {
+        for file in report.unterminated_indexes.iter().map(|&index| &self.files[index]) {
             let hint = match file.get_metadata() {
                 None => "if it is complete, end it with a line break or load it from a file",
                 Some(_) if checks_files => {
@@ -138,14 +140,12 @@ impl LoadInput {
                 }
                 Some(_) => continue,
             };
-            if !file.has_complete_ending().map_err(|error| InputError::new(&file.name, error))? {
-                return Err(InputError::new(&file.name, IngestError::UnterminatedLine { hint }));
-            }
+            return Err(InputError::new(&file.name, IngestError::UnterminatedLine { hint }));
         }
         Ok(())
     }
 
-    /// Returns [`LoadReport::content_id`], without parsing the input.
+    /// Returns the hash of the decompressed bytes, without parsing the input.
     pub fn compute_content_id(&self) -> Result<LoadId, InputError> {
         let ids = self.files.iter().map(|file| {
             file.compute_content_id().map_err(|cause| InputError::new(&file.name, cause))
@@ -158,8 +158,13 @@ impl LoadInput {
         let mut options = options.clone();
         (options.mappings, options.nulls, options.rounding, options.values) = Default::default();
         options.required_attributes.clear();
-        let settings =
-            ReadSettings { attributes: Vec::new(), options, key_secret, is_released_source: false };
+        let settings = ReadSettings {
+            attributes: Vec::new(),
+            options,
+            key_secret,
+            is_released_source: false,
+            has_legacy_rules: false,
+        };
         let list_names = |mut reader: RowReader<'_>| {
             // The load reports any error.
             reader.next();
@@ -182,7 +187,14 @@ impl LoadInput {
         settings: &ReadSettings,
         mut visit: impl FnMut(usize, SourceBatch) -> Result<(), IngestError>,
     ) -> Result<LoadReport, InputError> {
+        // An append takes a restored file as a new part, but other modes would act on its absence.
+        if settings.options.mode.is_some_and(|mode| mode != LoadMode::Append)
+            && let Some(file) = self.empty_files.iter().find(|file| file.lacks_header())
+        {
+            return Err(InputError::new(&file.name, IngestError::TruncatedPart));
+        }
         let (mut settings, mut reports) = (settings.clone(), Vec::new());
+        let (mut parts, mut unterminated_indexes) = (Vec::new(), Vec::new());
         let mut name_by_content = HashMap::new();
         let mut buffered_files = VecDeque::new();
         for (file_index, file) in self.files.iter().enumerate() {
@@ -192,14 +204,18 @@ impl LoadInput {
             let buffered = buffered_files.pop_front().flatten();
             let result =
                 match buffered.filter(|file| file.report.has_notation_of(&settings.options)) {
-                    Some(BufferedFile { batches, report, content_id }) => (batches.into_iter())
+                    Some(BufferedFile { batches, report, content }) => (batches.into_iter())
                         .try_for_each(|batch| visit(file_index, batch))
-                        .map(|()| (report, content_id)),
+                        .map(|()| (report, content)),
                     None => self.read_file(file, &settings, |batch| visit(file_index, batch)),
                 };
-            let (report, content_id) = result
+            let (report, content) = result
                 .map_err(|cause| InputError::new(&file.name, settings.redact_patients(cause)))?;
-            let content = (content_id, report.partition_values.clone());
+            let part = report
+                .describe_part(file_index, file, content.id, settings.has_legacy_rules)
+                .map_err(|cause| InputError::new(&file.name, cause))?;
+            unterminated_indexes.extend((!content.ends_after_row).then_some(file_index));
+            let content = (content.id, part.partition_values.clone());
             if let Some(other_name) = name_by_content.insert(content, file.name.clone())
                 && report.row_count > 0
             {
@@ -210,9 +226,11 @@ impl LoadInput {
             options.date_order = options.date_order.or(inferred.date_order);
             options.is_separator_saved |= options.decimal_separator.is_none();
             options.decimal_separator = options.decimal_separator.or(inferred.decimal_separator);
-            reports.push((report, content_id));
+            reports.push(report);
+            parts.push(part);
         }
-        self.merge_reports(&settings, reports).map_err(|cause| InputError::new(&self.name, cause))
+        self.merge_reports(&settings, reports, parts, unterminated_indexes)
+            .map_err(|cause| InputError::new(&self.name, cause))
     }
 
     fn read_file(
@@ -220,7 +238,7 @@ impl LoadInput {
         file: &DataFile,
         settings: &ReadSettings,
         visit: impl FnMut(SourceBatch) -> Result<(), IngestError>,
-    ) -> Result<(FileReport, LoadId), IngestError> {
+    ) -> Result<(FileReport, ContentSummary), IngestError> {
         file.read(settings, |mut reader| {
             reader.is_part = self.files.len() > 1;
             FileReport::read_rows(reader, visit)
@@ -245,7 +263,7 @@ impl LoadInput {
                     .then_some(())
                     .ok_or_else(|| io::Error::from(io::ErrorKind::OutOfMemory).into())
             });
-            result.ok().map(|(report, content_id)| BufferedFile { batches, report, content_id })
+            result.ok().map(|(report, content)| BufferedFile { batches, report, content })
         };
         Vec::from_iter(files.take(MAX_BUFFERED_FILE_COUNT))
             .into_par_iter()
@@ -256,31 +274,34 @@ impl LoadInput {
     fn merge_reports(
         &self,
         settings: &ReadSettings,
-        reports: Vec<(FileReport, LoadId)>,
+        reports: Vec<FileReport>,
+        parts: Vec<Part>,
+        unterminated_indexes: Vec<usize>,
     ) -> Result<LoadReport, IngestError> {
-        let names = reports.iter().filter_map(|(report, _)| report.unchecked_names.as_ref());
+        let names = reports.iter().filter_map(|report| report.unchecked_names.as_ref());
         let names = Vec::from_iter(BTreeSet::from_iter(names.flatten().cloned()));
         if !names.is_empty() {
             settings.create_mapping(Partition::default())?.check_presence(&names, true)?;
         }
-        let actual = reports.iter().map(|(report, _)| report.row_count).sum();
+        let actual = reports.iter().map(|report| report.row_count).sum();
         if let Some(expected) = settings.options.expect_rows.filter(|&expected| expected != actual)
         {
             return Err(IngestError::RowCount { expected, actual });
         }
         self.check_renamed_columns(&reports)?;
-        let has_partitions = reports.iter().any(|(report, _)| !report.partition_values.is_empty());
-        let partitioned_ids =
-            reports.iter().map(|(report, content_id)| (content_id, &report.partition_values));
-        let mut merged = LoadReport {
-            content_id: combine_ids(reports.iter().map(|&(_, content_id)| content_id).collect()),
-            partitioned_id: has_partitions.then(|| identify_parts(partitioned_ids)),
-            inferred_options: IngestOptions::default(),
-            notices: Notices::default(),
-        };
-        merged.notices.add_rows(Notice::EmptyFile, self.empty_file_count);
+        let mut notices = Notices::default();
+        for file in &self.empty_files {
+            let notice =
+                if file.lacks_header() { Notice::TruncatedPart } else { Notice::EmptyFile };
+            notices.add_rows(notice, 1);
+        }
+        if !settings.options.allow_unterminated_line {
+            notices.add_rows(Notice::UnterminatedFile, unterminated_indexes.len() as u64);
+        }
+        let inferred_options = IngestOptions::default();
+        let mut merged = LoadReport { parts, unterminated_indexes, inferred_options, notices };
         let (mut file_count_by_attribute, file_count) = (BTreeMap::<_, u64>::new(), reports.len());
-        for (report, _) in reports {
+        for report in reports {
             for attribute in &report.inferred_options.required_attributes {
                 *file_count_by_attribute.entry(attribute.clone()).or_default() += 1;
             }
@@ -301,8 +322,8 @@ impl LoadInput {
 
     /// Rejects a file that lacks an attribute's column, and has one that no file with it has. JSON
     /// files are exempt, since their keys can differ only because they omit NULLs.
-    fn check_renamed_columns(&self, reports: &[(FileReport, LoadId)]) -> Result<(), IngestError> {
-        let tables = (reports.iter().map(|(report, _)| report).zip(&self.files))
+    fn check_renamed_columns(&self, reports: &[FileReport]) -> Result<(), IngestError> {
+        let tables = (reports.iter().zip(&self.files))
             .filter(|(report, _)| report.unchecked_names.is_none() && report.row_count > 0);
         let mut unmapped_names_by_attribute = BTreeMap::<_, BTreeSet<_>>::new();
         for (report, _) in tables.clone() {
@@ -346,36 +367,55 @@ impl FileReport {
                 .is_none_or(|(left, right)| left == right)
     }
 
+    fn describe_part(
+        &self,
+        file_index: usize,
+        file: &DataFile,
+        content_id: LoadId,
+        has_legacy_rules: bool,
+    ) -> Result<Part, IngestError> {
+        let PathPartitions { resolved, written, legacy } = &file.partitions;
+        let [resolved, written, legacy] = [resolved, written, legacy].map(|partition| {
+            let find_value =
+                |name: &String| Some((name.clone(), partition.find_value(name)?.into()));
+            PartitionValues::from_iter(self.absent_names.iter().filter_map(find_value))
+        });
+        if !has_legacy_rules
+            && let Some((column, _)) = written.into_iter().find(|value| !resolved.contains(value))
+        {
+            return Err(IngestError::ConflictingPartition { column });
+        }
+        Ok(Part {
+            file_index,
+            record_count: self.row_count,
+            row_count: self.row_count - self.deletion_count,
+            content_id,
+            partition_values: if has_legacy_rules { legacy.clone() } else { resolved },
+            legacy_partition_values: legacy,
+            modification_time: file.get_metadata().and_then(|metadata| metadata.modified().ok()),
+        })
+    }
+
     fn read_rows(
         mut reader: RowReader<'_>,
         mut visit: impl FnMut(SourceBatch) -> Result<(), IngestError>,
     ) -> Result<Self, IngestError> {
-        let mut row_count = 0;
+        let (mut row_count, mut deletion_count) = (0, 0);
         for batch in &mut reader {
             let batch = batch?;
             row_count += batch.positions.len() as u64;
+            deletion_count += batch.records.is_deleted.len() as u64;
             visit(batch)?;
         }
         Ok(Self {
             row_count,
+            deletion_count,
             notices: reader.collect_notices(),
             inferred_options: reader.infer_options(),
-            partition_values: reader.list_partition_values(),
+            absent_names: reader.list_absent_names(),
             unchecked_names: reader.has_unchecked_columns().then(|| reader.list_column_names()),
         })
     }
-}
-
-/// One file keeps its own identifier, with which earlier releases stored it.
-fn combine_ids(ids: Vec<LoadId>) -> LoadId {
-    if let [id] = ids[..] { id } else { identify_parts(ids.into_iter()) }
-}
-
-/// Returns the identifier of a load's `parts`, whatever their order and their file names.
-fn identify_parts(parts: impl Iterator<Item = impl Serialize>) -> LoadId {
-    let mut texts = Vec::from_iter(parts.map(|part| hex::encode(encode(&part))));
-    texts.sort();
-    LoadId::from_label(&format!("\0parts {}", texts.join(" ")))
 }
 
 fn summarize_names(names: &[String]) -> String {

@@ -37,10 +37,9 @@ impl Spool {
         self.keystream.position()
     }
 
-    /// Returns a reader that starts at `offset`, which must not exceed the size.
-    pub fn open_reader(&self, offset: u64) -> SpoolReader<'_> {
+    pub fn open_reader(&self) -> SpoolReader<'_> {
         let mut keystream = self.keystream.clone();
-        keystream.set_position(offset);
+        keystream.set_position(0);
         SpoolReader { file: &self.file, size_bytes: self.size_bytes(), keystream }
     }
 }
@@ -72,7 +71,7 @@ mod tests {
         let [first, second] = [7, 100].map(|chunk_size| {
             let (mut spool, mut bytes) = (Spool::create().unwrap(), Vec::new());
             text.chunks(chunk_size).for_each(|chunk| spool.append_bytes(chunk).unwrap());
-            spool.open_reader(0).read_to_end(&mut bytes).unwrap();
+            spool.open_reader().read_to_end(&mut bytes).unwrap();
             assert_eq!(bytes, text);
             spool.file.read_exact_at(&mut bytes, 0).unwrap();
             bytes

@@ -76,14 +76,12 @@ impl RowReader<'_> {
         self.mapping.partition.extend_names(self.source.column_names())
     }
 
-    /// Returns the name and the value of each mapped or declared column that a directory supplies.
-    pub(crate) fn list_partition_values(&self) -> Vec<(String, String)> {
+    /// Returns the mapped or declared columns that the file lacks, and a directory can supply.
+    pub(crate) fn list_absent_names(&self) -> Vec<String> {
         let mapped_names = self.mapping.columns.iter().map(|column| &column.name);
         let names = (mapped_names.chain(&self.mapping.keys.names))
             .filter(|name| find_matches(self.source.column_names(), name).is_empty());
-        let find_value =
-            |name: &String| Some((name.clone(), self.mapping.partition.find_value(name)?.into()));
-        names.filter_map(find_value).collect()
+        names.cloned().collect()
     }
 
     /// Whether the file has records, and their columns can be absent without an error so far.

@@ -48,6 +48,9 @@ pub struct ReadSettings {
     /// Whether the source has loads of an earlier release. Its job may then drop a date column, and
     /// store the written date of a time in UTC, so that its new rows agree with the stored ones.
     pub is_released_source: bool,
+    /// Whether a recovery repeats a load of format 4, so that paths and `--delete-if` must be read as
+    /// they were then.
+    pub has_legacy_rules: bool,
 }
 
 /// Records of a data file, or deletions, in their order.
@@ -113,8 +116,11 @@ impl ReadSettings {
     }
 
     pub(crate) fn create_mapping(&self, partition: Partition) -> Result<Mapping, IngestError> {
-        let Self { attributes, options, key_secret, is_released_source } = self;
-        Mapping::new(attributes, options, partition, *key_secret, !is_released_source)
+        let Self { attributes, options, key_secret, is_released_source, has_legacy_rules } = self;
+        let mut mapping =
+            Mapping::new(attributes, options, partition, *key_secret, !is_released_source)?;
+        mapping.keys.has_legacy_rules = *has_legacy_rules;
+        Ok(mapping)
     }
 }
 
@@ -412,10 +418,17 @@ impl RowDetails {
 
 impl SourceBatch {
     fn new(rows: RowBatch, keys: RecordKeys, positions: Vec<Position>, is_deleted: bool) -> Self {
-        let RecordKeys { hashes: keys, versions } = keys;
+        let RecordKeys { hashes: keys, aliases: key_aliases, versions } = keys;
         let is_deleted = if is_deleted { vec![true; rows.row_count] } else { Vec::new() };
         Self {
-            records: LoadBatch { rows, keys, versions, is_deleted, spellings: Vec::new() },
+            records: LoadBatch {
+                rows,
+                keys,
+                key_aliases,
+                versions,
+                is_deleted,
+                spellings: Vec::new(),
+            },
             positions,
         }
     }

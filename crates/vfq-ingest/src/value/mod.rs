@@ -453,3 +453,10 @@ impl ValueParser {
             .ok_or_else(|| ValueError::OutsideDomain(self.value_type.clone()))
     }
 }
+
+/// Returns the boolean that `field` spells. A long field is rejected without a copy.
+#[inline]
+pub(crate) fn parse_flag(field: &[u8]) -> Option<bool> {
+    let field = Some(field).filter(|field| field.len() <= "false".len())?;
+    parse_boolean(str::from_utf8(field).ok()?).ok()
+}

@@ -2,12 +2,15 @@
 
 use std::fs;
 use std::io::Write;
+use std::os::unix::fs::symlink;
 
 use flate2::write::GzEncoder;
 use tempfile::TempDir;
 use vfq_files::fixtures::get_fixture_path;
-use vfq_ingest::{LoadInput, LoadReport, Position, RecordLocations};
-use vfq_store::ContentHasher;
+use vfq_ingest::{
+    InputIds, KeySecret, LoadInput, LoadReport, Position, RecordLocations, describe_parts,
+};
+use vfq_store::{ContentHasher, LoadId, LoadSummary, StoredLoad};
 
 use crate::support::*;
 
@@ -21,13 +24,23 @@ struct Outcome {
     report: LoadReport,
 }
 
-/// Writes `files` to a directory, and reads the space-separated `arguments` in it.
+impl Outcome {
+    fn get_content_id(&self) -> LoadId {
+        InputIds::new(&self.report.parts).legacy_ids[0]
+    }
+}
+
+/// Writes `files` to a directory, and reads the space-separated `arguments` in it. A content of
+/// `-> TARGET` makes a symbolic link.
 fn read_files(files: &[(&str, &[u8])], arguments: &str, flags: &str) -> Result<Outcome, String> {
     let directory = TempDir::new().unwrap();
     for (name, content) in files {
         let path = directory.path().join(name);
         fs::create_dir_all(path.parent().unwrap()).unwrap();
-        fs::write(path, content).unwrap();
+        match content.strip_prefix(b"-> ") {
+            Some(target) => symlink(str::from_utf8(target).unwrap(), path).unwrap(),
+            None => fs::write(path, content).unwrap(),
+        }
     }
     let paths = Vec::from_iter(arguments.split(' ').map(|name| directory.path().join(name)));
     let (settings, mut rows, mut keys) =
@@ -72,14 +85,14 @@ fn compressed_file_has_the_rows_and_the_identity_of_its_content() {
     let parquet = fs::read(get_fixture_path("data-files/duckdb.parquet")).unwrap();
     for content in [CLAIMS.as_bytes(), b"\xef\xbb\xbf{\"age\":4}\n", &parquet] {
         let plain = read_files(&[("a", content)], "a", "").unwrap();
-        assert_eq!(plain.report.content_id, ContentHasher::new(content).finish().unwrap());
+        assert_eq!(plain.get_content_id(), ContentHasher::new(content).finish().unwrap());
         let (start, end) = content.split_at(9);
         for compress in [compress_with_gzip, compress_with_zstandard] {
             for bytes in [compress(content), [compress(start), compress(end)].concat()] {
                 let outcome = read_files(&[("a", &bytes)], "a", "").unwrap();
                 assert_eq!(
-                    (&outcome.rows, outcome.report.content_id),
-                    (&plain.rows, plain.report.content_id)
+                    (&outcome.rows, outcome.get_content_id()),
+                    (&plain.rows, plain.get_content_id())
                 );
             }
         }
@@ -119,14 +132,20 @@ fn directory_is_one_load_whatever_the_order_and_the_names_of_its_files() {
         ("out/part-2", b""),
         ("out/_SUCCESS", b"{}"),
         ("out/.part-0.crc", b"crc"),
+        ("out/part-3.gz", &compress_with_gzip(b"")),
+        ("out/part-4.zst", &compress_with_zstandard(b"")),
+        ("out/.batch=7.old/part-0", b"id,age\nK4,70\n"),
+        ("out/_started_7", b""),
+        ("out/_committed_7", br#"{"added":["part-0"],"removed":["part-9"]}"#),
+        ("metadata/claims.metadata.json", b"{}"),
     ];
     let outcome = read_files(&files, "out", "--expect-rows 3").unwrap();
     assert_eq!(outcome.rows, ["60", "40", "50"]);
     let listed = read_files(&files, "out/part-0 out/more/part-1.gz", "").unwrap();
-    assert_eq!(listed.report.content_id, outcome.report.content_id);
+    assert_eq!(listed.get_content_id(), outcome.get_content_id());
     assert_ne!(
-        read_files(&files, "out/more", "").unwrap().report.content_id,
-        outcome.report.content_id
+        read_files(&files, "out/more", "").unwrap().get_content_id(),
+        outcome.get_content_id()
     );
     assert_refusal(read_files(&files, "out", "--expect-rows 4"), "it has 3 rows");
 }
@@ -140,6 +159,13 @@ fn refuses_a_directory_that_may_not_be_its_table() {
         ("out/b.csv.part", "id,age\nK3,6\n", "temporary file"),
         ("out/_delta_log/0.json", "{}", "Delta table"),
         ("out/_temporary/0/part-1", "", "has not finished"),
+        ("out/_started_7", "", "has not finished"),
+        ("out/_committed_7", r#"{"added":[],"removed":["a.csv"]}"#, "still present"),
+        ("out/_spark_metadata/0", "v1", "streaming table"),
+        ("out/sub/.hoodie/0", "", "Hudi table"),
+        ("_delta_log/0.json", "{}", "Delta table"),
+        ("metadata/v2.metadata.json", "{}", "Iceberg table"),
+        ("metadata/00002-5f.gz.metadata.json", "{}", "Iceberg table"),
     ] {
         let files = [("out/a.csv", CLAIMS.as_bytes()), (name, content.as_bytes())];
         assert_refusal(read_files(&files, "out", ""), expected);
@@ -188,8 +214,8 @@ fn partition_directories_supply_values_keys_and_deletion_flags() {
     assert_eq!(read_files(&files, "t", "--delete-if payer=medicare").unwrap().rows[1], "");
     let [first, second] = [0, 1].map(|index| read_files(&files, files[index].0, "").unwrap());
     assert_eq!(first.rows, outcome.rows[..1]);
-    assert_eq!(first.report.content_id, second.report.content_id);
-    assert_ne!(first.report.partitioned_id, second.report.partitioned_id);
+    assert_eq!(first.get_content_id(), second.get_content_id());
+    assert_ne!(InputIds::new(&first.report.parts).id, InputIds::new(&second.report.parts).id);
 }
 
 #[test]
@@ -208,10 +234,8 @@ fn partition_is_neither_dropped_nor_preferred_to_a_column() {
         "no column is named like",
     );
     let outcome = read_file("age=18-64/a", "id,age,sex\nK1,40,F\nK2,,M\n", "").unwrap();
-    assert_eq!(
-        (outcome.rows, outcome.report.partitioned_id),
-        (vec!["40|F".into(), "M".into()], None)
-    );
+    assert_eq!(outcome.rows, ["40|F", "M"]);
+    assert_eq!(InputIds::new(&outcome.report.parts).id, outcome.get_content_id());
 }
 
 #[test]
@@ -226,4 +250,81 @@ fn record_index_gives_its_file_and_line() {
         None,
     ];
     assert_eq!([1, 2, 4, 5].map(|index| locations.find_record(index)), expected);
+}
+
+#[test]
+fn partition_comes_from_the_resolved_path() {
+    let files = [
+        ("t/payer=medicare/a", &b"age\n40\n"[..]),
+        ("t/latest", b"-> payer=medicare"),
+        ("blobs/b", b"age\n50\n"),
+        ("u/payer=other/b", b"-> ../../blobs/b"),
+        ("v/payer=other", b"-> ../t/payer=medicare"),
+    ];
+    let read_path = |path| read_files(&files, path, "");
+    assert_refusal(read_path("t"), "same bytes as");
+    assert_refusal(read_path("v"), "partition \"payer\" different values");
+    assert_eq!(read_path("t/latest").unwrap().rows, ["40|medicare"]);
+    assert_eq!(read_path("t/latest/a").unwrap().rows, ["40|medicare"]);
+    let (linked, outside) =
+        (read_path("u").unwrap(), read_path("u/payer=other/../../blobs/b").unwrap());
+    assert_eq!((&linked.rows, &outside.rows), (&vec!["50|other".into()], &vec!["50".into()]));
+    // An earlier release has stored that path with the partition.
+    let [linked, outside] = [linked, outside].map(|outcome| InputIds::new(&outcome.report.parts));
+    assert_eq!(outside.legacy_ids, [outside.id, linked.id]);
+}
+
+#[test]
+fn binary_part_of_zero_bytes_changes_no_stored_row() {
+    for name in ["d/b.csv.gz", "d/b.snappy.parquet", "d/b.ZST"] {
+        let files = [("d/a", CLAIMS.as_bytes()), (name, b"")];
+        assert_refusal(read_files(&files, "d", "--mode replace"), "it has 0 bytes");
+        let notices = read_files(&files, "d", "").unwrap().report.format_notices(false);
+        assert!(notices.iter().any(|notice| notice.contains("copy may have failed: 1")));
+    }
+    let files = [("d/a", CLAIMS.as_bytes()), ("d/b.csv", b"")];
+    assert_eq!(read_files(&files, "d", "--mode replace").unwrap().rows, ["40", "50"]);
+}
+
+#[test]
+fn notes_a_file_without_a_final_line_break_in_any_compression() {
+    for compress in [<[u8]>::to_vec, compress_with_gzip, compress_with_zstandard] {
+        for (content, is_noted) in
+            [("age\n40\n5", true), ("age\n50\n", false), ("{\"age\":5}", false)]
+        {
+            let outcome = read_files(&[("a", &compress(content.as_bytes()))], "a", "").unwrap();
+            let notices = outcome.report.format_notices(false).concat();
+            assert_eq!(notices.contains("without a final line break"), is_noted, "{content}");
+        }
+    }
+}
+
+#[test]
+fn intact_compressed_file_is_not_reported_as_damaged() {
+    let padded = [compress_with_gzip(CLAIMS.as_bytes()), vec![0; 400]].concat();
+    assert_refusal(read_files(&[("a", &padded)], "a", ""), "if they are padding");
+    // A frame with a window of 1 GiB and one raw block.
+    let header = [0x28, 0xb5, 0x2f, 0xfd, 0, 20 << 3, (CLAIMS.len() as u8) << 3 | 1, 0, 0];
+    let frame = [&header, CLAIMS.as_bytes()].concat();
+    assert_eq!(read_files(&[("a", &frame)], "a", "").unwrap().rows, ["40", "50"]);
+}
+
+#[test]
+fn load_without_recorded_parts_is_found_among_the_first_files() {
+    let files = [("d/a", &b"age\n1\n"[..]), ("d/b", b"age\n2\n"), ("d/c", b"age\n3\n")];
+    let (secret, id) =
+        (KeySecret([7; _]), read_files(&files[..2], "d", "").unwrap().get_content_id());
+    let load = LoadSummary {
+        number: 1,
+        stored: StoredLoad { id: id.apply_key(&secret.0), rows: 0..2, retractions: 0..0 },
+        name: String::new(),
+        source: None,
+        mode: None,
+        as_of_us: None,
+        stored_at_ms: None,
+        is_undone: false,
+        is_assignment: false,
+    };
+    let parts = describe_parts(&read_files(&files, "d", "").unwrap().report.parts, &[load], secret);
+    assert!(parts.iter().map(|part| part.load_ids.contains(&id)).eq([true, true, false]));
 }

@@ -254,3 +254,28 @@ fn integer_version_is_not_ordered_against_a_timestamp() {
         assert_eq!(vfq_store::VersionKind::are_comparable(left, right), expected, "{left:?}");
     }
 }
+
+#[test]
+fn key_with_a_fraction_of_zeros_keeps_its_hash_and_has_an_alias() {
+    let batches = read_batches("id,age\n70.000,4\n70.010,5\n7.0.00,6\n700,7\n", KEY).unwrap();
+    assert_ne!(batches[0].keys[0], hash_text("70"));
+    assert_eq!(batches[0].key_aliases, [(batches[0].keys[0], hash_text("70"))]);
+}
+
+#[test]
+fn boolean_word_matches_every_spelling_except_in_a_legacy_recovery() {
+    let input = "gone,age\nTRUE,1\nt,2\n1,3\nY,4\n1.00,5\nf,6\nN,7\nno,8\n";
+    let format_flags = |condition| format!("--map age=age --delete-if {condition}");
+    for (condition, expected) in [
+        ("gone=true", &[2, 3, 4, 5, 6][..]),
+        ("gone!=false", &[2, 3, 4, 5, 6]),
+        ("gone=1", &[2, 4, 6]),
+        ("gone=F", &[7, 9]),
+    ] {
+        assert_eq!(list_deleted_lines(input, &format_flags(condition)), expected, "{condition}");
+    }
+    let settings = create_settings(&parse_options(&format_flags("gone=true")));
+    let settings = ReadSettings { has_legacy_rules: true, ..settings };
+    let mut reader = RowReader::from_stream(input.as_bytes(), &settings).unwrap();
+    assert_eq!(reader.next().unwrap().unwrap().positions.len(), 7);
+}

@@ -46,6 +46,7 @@ pub fn create_settings(options: &IngestOptions) -> ReadSettings {
         options: options.clone(),
         key_secret: KeySecret([7; _]),
         is_released_source: false,
+        has_legacy_rules: false,
     }
 }
 

@@ -11,7 +11,6 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 use tokio::time::{Instant, sleep, timeout};
 use vfq_core::encoding::{decode, encode};
-use vfq_core::ids::AttributeId;
 use vfq_core::schema::Attribute;
 use vfq_files::FileError;
 use vfq_store::{
@@ -121,11 +120,12 @@ impl ControlClient {
         self.send_request(Request::DropPin(name)).await
     }
 
-    /// See [`OwnerHandle::announce_attribute`].
+    /// See [`OwnerHandle::announce_attribute`]. Returns the number of live rows that predate the
+    /// attribute, instead of its id.
     pub async fn announce_attribute(
         &mut self,
         attribute: Attribute,
-    ) -> Result<(AttributeId, Publication), OwnerError> {
+    ) -> Result<(u64, Publication), OwnerError> {
         self.send_request(Request::Announce(attribute)).await
     }
 

@@ -10,8 +10,8 @@ use vfq_core::ids::OwnerId;
 use vfq_replica::testing::{build_genesis, derive_key};
 use vfq_rows::{Column, NULL_INTEGER, RowBatch};
 use vfq_store::{
-    CommitRequest, Declaration, LoadBatch, LoadId, LoadInput, LoadMode, PatientSpelling, RowHasher,
-    StoredLoad,
+    CommitRequest, Declaration, InputPart, LoadBatch, LoadId, LoadInput, LoadMode, PatientSpelling,
+    RowHasher, StoredLoad,
 };
 
 use super::server::decode_request;
@@ -25,6 +25,7 @@ pub fn build_control_requests() -> Vec<Vec<u8>> {
     let batch = LoadBatch {
         rows: RowBatch { row_count: 3, columns: columns.into() },
         keys: vec![1, 0, u128::MAX],
+        key_aliases: vec![(1, 2)],
         versions: vec![[1, i128::MIN], [-5, 0], [i128::MAX; 2]],
         is_deleted: vec![false, true, false],
         spellings: vec![PatientSpelling { key: 1, bare_hash: u64::MAX, case_hash: 7 }],
@@ -34,7 +35,10 @@ pub fn build_control_requests() -> Vec<Vec<u8>> {
         Request::GetStatus,
         Request::BeginLoad(build_declaration()),
         Request::AppendRows { record_count: 3, batch: encode(&batch).into() },
-        Request::CommitLoad(CommitRequest::new(id)),
+        Request::CommitLoad(CommitRequest {
+            parts: vec![InputPart { file_index: 3, id, load_ids: vec![id] }],
+            ..CommitRequest::new(id)
+        }),
         Request::WaitUntilPublished(StoredLoad { id, rows: 5..9, retractions: 0..2 }),
         Request::ListLoads { first_index: 5 },
         Request::UndoLoad { number: 2, cascades: true },

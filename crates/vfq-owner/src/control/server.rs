@@ -14,6 +14,7 @@ use tokio::net::{UnixListener, UnixSocket, UnixStream};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use vfq_core::encoding::{decode, encode};
+use vfq_core::ids::AttributeId;
 use vfq_files::FileError;
 use vfq_store::{RowLoss, RowStore};
 
@@ -155,7 +156,8 @@ async fn handle_request(
         Request::DropPin(name) => encode_success(drop_pin(context, &name).await?),
         Request::GetStatus => encode_success(get_status(context)),
         Request::Announce(attribute) => {
-            encode_success(announce_attribute(context, attribute).await?)
+            let (id, publication) = announce_attribute(context, attribute).await?;
+            encode_success((count_rows_before_attribute(context, id).await?, publication))
         }
         Request::BeginLoad(declaration) => {
             *load = None;
@@ -207,6 +209,23 @@ async fn handle_request(
             encode_success(())
         }
     })
+}
+
+/// Returns the number of live rows that were stored before the attribute `id` was announced.
+async fn count_rows_before_attribute(
+    context: &Arc<Context>,
+    id: AttributeId,
+) -> Result<u64, OwnerError> {
+    let state = context.coordinators.watch_state().borrow().clone();
+    let attributes = state.iter().flat_map(|state| state.record().attributes.iter());
+    let first_row =
+        attributes.rev().find(|held| held.attribute == id).map_or(0, |held| held.first_row_index);
+    let job = context.run_job(Queue::Disk, move |context| {
+        let rows = context.access_rows(|store| store.create_snapshot());
+        let retracted_rows = rows.list_retractions(0..u64::MAX).into_iter();
+        Ok(first_row - retracted_rows.filter(|&row| row < first_row).count() as u64)
+    });
+    job.await
 }
 
 fn encode_success(value: impl Serialize) -> Vec<u8> {

@@ -42,6 +42,8 @@ pub struct LoadSchema {
     pub attributes: Vec<(AttributeId, Attribute)>,
     /// Whether an earlier release has loaded into the source, or may have loaded the missing rows.
     pub has_released_loads: bool,
+    /// Whether the first missing load was stored by the rules of format 4.
+    pub has_legacy_rules: bool,
 }
 
 /// What the next load may hold.

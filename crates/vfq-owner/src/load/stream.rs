@@ -8,7 +8,7 @@ use tokio::task::JoinHandle;
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::encoding::decode;
 use vfq_core::schema::MAX_ROW_COUNT;
-use vfq_store::{CommitRequest, Declaration, LoadBatch, LoadInput, LoadOutcome};
+use vfq_store::{CommitRequest, Declaration, LoadBatch, LoadHistory, LoadInput, LoadOutcome};
 
 use super::{LoadRules, LoadSchema, report_disk_error, run_load, wait_for_rules};
 use crate::context::Context;
@@ -43,12 +43,17 @@ impl LoadStream {
             rules.attributes.iter().copied().filter(|id| id.index() >= BASE_ATTRIBUTE_COUNT);
         let (hasher, directory) = (context.identity.row_hasher, &context.config.data_directory);
         let input = LoadInput::new(declaration, announced.collect(), hasher, directory)?;
+        let root = rules.state.record().current_root();
+        let legacy_change_count = root.map_or(0, LoadHistory::get_legacy_change_count);
+        let attributes = rules.list_definitions();
         let job = context.run_job(Queue::Disk, move |context| {
-            Ok(context
-                .access_rows(|store| store.is_recovering() || store.has_legacy_loads(&source)))
+            Ok(context.access_rows(|store| LoadSchema {
+                attributes,
+                has_released_loads: store.is_recovering() || store.has_legacy_loads(&source),
+                has_legacy_rules: store.get_position().count_changes() < legacy_change_count,
+            }))
         });
-        let schema =
-            LoadSchema { attributes: rules.list_definitions(), has_released_loads: job.await? };
+        let schema = job.await?;
         let input = Arc::new(input);
         let job_input = input.clone();
         let job = context.run_job(Queue::Foreground, move |context| {

@@ -7,9 +7,11 @@ use super::StoreHost;
 use super::guards::list_violations;
 use super::history::History;
 use super::input::{Input, LoadInput};
+use super::key_aliases::select_key_forms;
 use super::legacy_rules::{disregard_opt_outs, has_legacy_rules};
 use super::lost_loads::find_spared_loads;
 use super::opt_outs::encode_patient_entries;
+use super::parts::{find_stored_parts, write_parts};
 use super::patient_deletion::plan_patient_deletion;
 use super::patient_keys::PatientColumn;
 use super::repair::repeat_legacy_load;
@@ -61,12 +63,20 @@ pub fn commit_load(
             {
                 host.access_store(|store| store.mark_replacement(load.get_change_index()))?;
             }
+            // An earlier release recorded no parts.
+            if !request.is_dry_run {
+                write_parts(host, &input, request, load.header.id)?;
+            }
             return Ok(LoadOutcome::Duplicate(history.describe_load(index)));
         };
         // The prepared comparison has the rows of the spared loads.
         (spared_loads, input.hashes) = (later_loads, None);
     } else if let Some(outcome) = repeat_legacy_load(host, &history, &input, request, unkeyed_id)? {
         return Ok(outcome);
+    } else if let loads = find_stored_parts(host, &history, &input, request)?
+        && !loads.is_empty()
+    {
+        return Ok(LoadOutcome::StoredParts(loads));
     }
     let declaration = &input.declaration;
     let loads = history.list_source_loads(Some(&declaration.source));
@@ -82,8 +92,9 @@ pub fn commit_load(
     if disregard_opt_outs(host, &history, omitted.count_members() > 0) {
         omitted = omitted.create_empty();
     }
-    let checks_ties = !has_legacy_rules(host, &history);
-    let changes = source.compute_changes(&input, input_entries, &omitted, checks_ties)?;
+    let is_legacy = has_legacy_rules(host, &history);
+    let input_entries = select_key_forms(&source, &input, input_entries, is_legacy)?;
+    let changes = source.compute_changes(&input, input_entries, &omitted, !is_legacy)?;
     if declaration.mode.is_none() && !declaration.has_key() && !request.is_labeled {
         check_undeclared_append(&source, &input, &changes)?;
     }
@@ -115,6 +126,7 @@ pub fn commit_load(
     }
     writer.check_gap()?;
     host.access_store(|store| store.write_spellings(&spellings.changed_spellings))?;
+    write_parts(host, &input, request, id)?;
     write_added_records(&writer, &input, &changes.added_records)?;
     let (entry_count, entry_digest) = write_changed_entries(&writer, &changes)?;
     let kind = LoadKind::Declared(DeclaredLoad {

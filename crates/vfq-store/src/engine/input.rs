@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
+use rustc_hash::FxHashMap;
 use vfq_core::base_schema::{BASE_ATTRIBUTE_COUNT, SERVICE_DATE};
 use vfq_core::hash::hash_value;
 use vfq_core::ids::AttributeId;
@@ -41,6 +42,7 @@ pub struct LoadInput {
     key_salt: u128,
     values: Scratch,
     keys: Spill<KeyEntry>,
+    written_entries: Spill<KeyEntry>,
     hashes: Option<ReplacementHashes>,
     blocks: Mutex<Vec<InputBlock>>,
     spellings: Mutex<Vec<PatientSpelling>>,
@@ -69,6 +71,8 @@ pub struct Input {
     pub hashes: Option<ReplacementHashes>,
     /// Sorted and distinct.
     pub spellings: Vec<PatientSpelling>,
+    /// The second entry of each record whose key has an alias. Its first entry has the alias.
+    pub written_entries: Spill<KeyEntry>,
     values: Scratch,
 }
 
@@ -92,6 +96,7 @@ impl LoadInput {
             key_salt: u128::from_le_bytes(*salt.0.first_chunk().expect("a hash has 32 bytes")),
             values: Scratch::new(directory),
             keys: Spill::new(directory),
+            written_entries: Spill::new(directory),
             blocks: Mutex::default(),
             spellings: Mutex::default(),
         })
@@ -129,7 +134,10 @@ impl LoadInput {
     /// Returns the disk space that the input takes.
     pub fn get_file_length(&self) -> u64 {
         let hash_length = self.hashes.as_ref().map_or(0, |hashes| hashes.records.get_file_length());
-        self.values.get_file_length() + self.keys.get_file_length() + hash_length
+        self.values.get_file_length()
+            + self.keys.get_file_length()
+            + self.written_entries.get_file_length()
+            + hash_length
     }
 
     /// `rows` are those of `batch` at `offsets`.
@@ -145,6 +153,9 @@ impl LoadInput {
         let value_hashes = if deletes_all { Vec::new() } else { self.hasher.hash_values(rows) };
         let (mut digest, mut deletions) = (InputDigest::default(), Vec::new());
         let mut entries = Vec::with_capacity(batch.keys.len().min(rows.row_count));
+        let (aliases, mut written_entries) =
+            (FxHashMap::from_iter(batch.key_aliases.iter().copied()), Vec::new());
+        let mix_key = |key: &u128| (key ^ self.key_salt).wrapping_mul(MIXER);
         for (block_offset, offset) in offsets.clone().enumerate() {
             let record_index = first_record + offset as u64;
             let is_deleted = deletes_all || batch.is_deleted.get(offset) == Some(&true);
@@ -166,13 +177,17 @@ impl LoadInput {
                 let version = batch.versions.get(offset).copied().unwrap_or(NO_VERSION);
                 // The tag of a deletion is its index, which `row` holds for other records.
                 let tag = if is_deleted { record_index as u32 } else { 0 };
-                let entry =
-                    KeyEntry { key: (key ^ self.key_salt).wrapping_mul(MIXER), tag, version, row };
+                let mut entry = KeyEntry { key: mix_key(key), tag, version, row };
                 digest.keys = digest.keys.wrapping_add(hash_record(&entry));
+                if let Some(alias) = aliases.get(key) {
+                    written_entries.push(entry);
+                    entry.key = mix_key(alias);
+                }
                 entries.push(entry);
             }
         }
         self.keys.add_values(&entries)?;
+        self.written_entries.add_values(&written_entries)?;
         if let Some(hashes) = &self.hashes {
             let first_index = (first_record + offsets.start as u64) as u32;
             let mut values = index_hashes(&value_hashes, first_index..=u32::MAX);
@@ -200,6 +215,7 @@ impl LoadInput {
             directory,
             values,
             keys,
+            written_entries,
             hashes,
             blocks,
             spellings,
@@ -234,6 +250,7 @@ impl LoadInput {
             blocks,
             hashes,
             spellings,
+            written_entries,
             values,
         };
         (input, keys)

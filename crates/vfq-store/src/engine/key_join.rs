@@ -95,7 +95,13 @@ impl KeyJoin<'_> {
         let counts = counts.try_reduce(KeyCounts::default, |left, right| Ok(left.merge(right)))?;
         if let Some((record_index, other)) = counts.conflict {
             let (record_index, other_record_index) = (record_index.into(), other.into());
-            return Err(Refusal::ConflictingRecords { record_index, other_record_index }.into());
+            let is_versioned = self.input.declaration.is_versioned;
+            return Err(Refusal::ConflictingRecords {
+                record_index,
+                other_record_index,
+                is_versioned,
+            }
+            .into());
         }
         if let Some(record_index) = counts.first_incomparable.map(u64::from) {
             return Err(Refusal::IncomparableVersions { record_index }.into());

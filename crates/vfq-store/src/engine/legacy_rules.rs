@@ -1,6 +1,7 @@
 //! The rules by which releases of format 4 stored loads. A recovery must repeat those loads exactly.
 //!
 //! An opt-out then held against no later load or undo, and the last load won every tie of versions.
+//! A key kept its fraction of zeros, and an append stored the files of earlier loads again.
 
 use super::StoreHost;
 use super::history::History;

@@ -73,6 +73,11 @@ pub enum RowRecord<'a> {
     },
     /// Replaces the spellings of each patient key that it has.
     PatientSpellings(Vec<PatientSpelling>),
+    /// The keyed identifiers of the files that any load with `load_id` has appended.
+    Parts {
+        load_id: LoadId,
+        part_ids: Vec<LoadId>,
+    },
 }
 
 /// An attribute that the log has shown the owner to hold.

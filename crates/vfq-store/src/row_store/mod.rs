@@ -5,6 +5,7 @@
 //! decides whether the right rows came back.
 
 mod attributes;
+mod parts;
 mod reconciliation;
 mod renumbering;
 pub mod rewrite;

@@ -109,6 +109,7 @@ impl RowStore {
             reset_count: self.index.reset_count,
         };
         self.copy_spellings(&mut file)?;
+        self.copy_part_ids(&mut file)?;
         Ok(file)
     }
 

@@ -322,7 +322,7 @@ impl ModelLoad {
                 })
                 .collect(),
             is_deleted: records.iter().map(|record| record.row.is_none()).collect(),
-            spellings: Vec::new(),
+            ..LoadBatch::default()
         };
         self.records.chunks(batch_size).map(build_batch).collect()
     }

@@ -244,3 +244,43 @@ fn equal_versions_restore_no_deleted_row_and_overwrite_no_later_extract() {
         assert_eq!(site.list_rows(), old_rows);
     }
 }
+
+#[test]
+fn key_is_stored_as_its_alias_unless_an_earlier_release_has_stored_it_as_written() {
+    let build_aliased = |numbers, age| {
+        let batch = build_keyed(&build_rows(numbers, age), 100);
+        LoadBatch { key_aliases: batch.keys.iter().map(|&key| (key, key - 100)).collect(), ..batch }
+    };
+    let mut site = Site::new();
+    site.legacy_change_count = 2;
+    site.store_batch(&declare(Upsert, true, 1), &build_aliased(0..2, 40));
+    site.store_batch(&declare(Upsert, true, 2), &build_keyed(&build_rows(2..4, 40), 0));
+    let plan = site.store_batch(&declare(Upsert, true, 3), &build_aliased(0..6, 41));
+    assert_eq!(get_counts(&plan), [6, 4, 0]);
+    // Only the first load has stored written keys.
+    let plan = site.store_batch(&declare(Upsert, true, 4), &build_keyed(&build_rows(0..6, 42), 0));
+    assert_eq!(get_counts(&plan), [6, 4, 0]);
+}
+
+#[test]
+fn parts_of_a_load_outlive_a_rewrite_and_do_not_affect_a_legacy_recovery() {
+    let (mut site, declaration) = (Site::new(), Declaration::default());
+    let commit_parts = |site: &Site, numbers: std::ops::Range<i64>| {
+        let batch = build_keyless(&build_rows(numbers.clone(), 40));
+        let parts = numbers.enumerate().map(|(file_index, number)| {
+            let id = LoadId::from_label(&number.to_string());
+            InputPart { file_index, id, load_ids: vec![id] }
+        });
+        let request = CommitRequest { parts: parts.collect(), ..build_request(&batch) };
+        let declaration = Declaration { mode: Some(Append), ..declaration.clone() };
+        site.commit(&declaration, &[batch], &request).unwrap()
+    };
+    commit_parts(&site, 0..2);
+    site.store_batch(&declare(Replace, false, 1), &build_keyless(&build_rows(1..2, 40)));
+    erase_retractions(&site, 1).unwrap();
+    site.restart();
+    let LoadOutcome::StoredParts(loads) = commit_parts(&site, 1..4) else { panic!("not found") };
+    assert_eq!((loads.len(), loads[0].0.number, &loads[0].1[..]), (1, 1, &[0][..]));
+    site.legacy_change_count = u64::MAX;
+    assert!(matches!(commit_parts(&site, 1..4), LoadOutcome::Stored(..)));
+}

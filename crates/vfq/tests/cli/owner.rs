@@ -1,5 +1,6 @@
 //! A standalone owner: ingest, announcements, status, audit, the query log and recovery.
 
+mod inputs;
 mod modes;
 mod patients;
 mod watch;

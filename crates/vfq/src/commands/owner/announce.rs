@@ -69,23 +69,22 @@ impl Arguments {
         let attribute = self.build_attribute().map_err(Failure::usage)?;
         attribute.validate().map_err(Failure::usage)?;
         let operation = self.publish.control_owner(async |client| {
-            let (_, publication) =
+            let (earlier_row_count, publication) =
                 client.announce_attribute(attribute.clone()).await.map_err(classify_error)?;
             writeln!(
                 io::stdout(),
                 "announced {attribute}; {}",
                 describe_publication(&publication)
             )?;
+            if self.name == PATIENT_KEY_NAME && earlier_row_count > 0 {
+                print_diagnostic(format_args!(
+                    "note: the {earlier_row_count} rows that were loaded before the announcement have \
+                     no key. To add it, run `vfq owner clear` and load all files again"
+                ));
+            }
             Ok(())
         });
-        operation.await?;
-        if self.name == PATIENT_KEY_NAME {
-            print_diagnostic(format_args!(
-                "note: rows that are already loaded have no key. To add it, run `vfq owner clear` and load \
-                 their files again"
-            ));
-        }
-        Ok(())
+        operation.await
     }
 
     /// As an ordinary attribute, `patient_id` would let analysts list each person's history.

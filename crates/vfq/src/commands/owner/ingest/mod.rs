@@ -5,20 +5,22 @@
 mod report;
 mod stream;
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
+use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::anyhow;
 use vfq_files::write_toml;
 use vfq_ingest::{
-    FileVersion, IngestError, IngestOptions, InputError, KeySecret, LoadInput, LoadMode,
-    LoadReport, ReadSettings,
+    FileVersion, IngestError, IngestOptions, InputError, InputIds, KeySecret, LoadInput, LoadMode,
+    LoadReport, Part, ReadSettings, describe_parts,
 };
 use vfq_owner::{ControlClient, OwnerError, read_fingerprint_key};
-use vfq_store::{CommitRequest, Declaration, LoadId, LoadOutcome, LoadSummary};
+use vfq_store::{CommitRequest, Declaration, InputPart, LoadId, LoadOutcome, LoadSummary};
 
-use self::report::{Reporter, describe_duplicate, describe_stored_load};
+use self::report::{Reporter, describe_duplicate, describe_skipped_parts, describe_stored_load};
 use self::stream::{SentLoad, send_input};
 use super::publication::{report_failed_output, report_publication};
 use super::{PublishArguments, classify_error};
@@ -32,7 +34,7 @@ pub struct Arguments {
     /// Take the columns and options that are not given from a saved mapping
     #[arg(long, value_name = "FILE")]
     mapping: Option<PathBuf>,
-    /// Save the columns and options, given or inferred, once the load is stored
+    /// Save the columns and options, given or inferred, once the load is stored or its dry run has ended
     #[arg(long, value_name = "FILE", conflicts_with = "lift_opt_outs")]
     save_mapping: Option<PathBuf>,
     /// Identify the load by this text instead of its bytes
@@ -61,6 +63,9 @@ pub struct Arguments {
     #[command(flatten)]
     options: IngestOptions,
 }
+
+/// The loads that hold files of the input, each with the indexes of those files.
+type StoredParts = Vec<(LoadSummary, Vec<usize>)>;
 
 /// A load whose input is open.
 struct Load<'a> {
@@ -99,12 +104,17 @@ impl Arguments {
         let input = input.into();
         let load = Load { arguments: self, input, options, declaration, key_secret, reporter };
         let operation = self.publish.control_owner(async |client| {
+            let mut stored_parts = StoredParts::new();
             loop {
-                match load.run_attempt(client).await {
+                match load.run_attempt(client, &mut stored_parts).await {
+                    Ok(ControlFlow::Continue(())) => {}
                     // An announcement or a reset has changed what the load must store.
                     Err(failure)
-                        if failure.downcast_ref() == Some(&OwnerError::LoadInterrupted) => {}
-                    result => break result,
+                        if failure.downcast_ref() == Some(&OwnerError::LoadInterrupted) =>
+                    {
+                        stored_parts.clear();
+                    }
+                    result => break result.map(drop),
                 }
             }
         });
@@ -126,7 +136,13 @@ impl Arguments {
 }
 
 impl Load<'_> {
-    async fn run_attempt(&self, client: &mut ControlClient) -> CommandResult {
+    /// Loads the files that are not in `stored_parts`. If the owner holds some of them, it adds those
+    /// and stores nothing, so that a load has only new files and can be undone by itself.
+    async fn run_attempt(
+        &self,
+        client: &mut ControlClient,
+        stored_parts: &mut StoredParts,
+    ) -> CommandResult<ControlFlow<()>> {
         let Self { arguments, input, reporter, .. } = self;
         let schema = (client.begin_load(self.declaration.clone()).await)
             .map_err(|error| reporter.report_owner_error(input, None, error))?;
@@ -135,17 +151,27 @@ impl Load<'_> {
             options: self.options.clone(),
             key_secret: self.key_secret,
             is_released_source: schema.has_released_loads,
+            has_legacy_rules: schema.has_legacy_rules,
         };
-        let SentLoad { locations, result } = send_input(client, input.clone(), settings).await?;
+        let skipped_indexes =
+            BTreeSet::from_iter(stored_parts.iter().flat_map(|(_, indexes)| indexes).copied());
+        let SentLoad { locations, result } =
+            send_input(client, input.clone(), settings, skipped_indexes.clone()).await?;
         let report_owner_error =
             |error| reporter.report_owner_error(input, Some(&locations), error);
-        let report =
+        let mut report =
             match result.map_err(report_owner_error)?.and_then(|report| self.check_input(report)) {
                 Ok(report) => report,
-                Err(error) => return self.report_invalid_input(client, error).await,
+                Err(error) => {
+                    return self.report_invalid_input(client, error).await.map(ControlFlow::Break);
+                }
             };
+        report.parts.retain(|part| !skipped_indexes.contains(&part.file_index));
+        let (input_id, parts) = self.identify_input(client, &report.parts).await?;
+        let part_count = parts.len();
         let request = CommitRequest {
-            input_id: self.identify_input(client, &report).await?,
+            input_id,
+            parts,
             is_labeled: arguments.load_id.is_some(),
             mapping_digest: self.options.compute_digest(),
             skips_undone: arguments.expected_version.is_some(),
@@ -153,11 +179,21 @@ impl Load<'_> {
             confirm_code: arguments.confirm.clone(),
         };
         let outcome = client.commit_load(request).await.map_err(report_owner_error)?;
-        if !matches!(outcome, LoadOutcome::Duplicate(_)) {
-            for notice in report.format_notices(reporter.is_redacted || reporter.is_patient_list) {
-                print_diagnostic(format_args!("note: {notice}"));
+        if let LoadOutcome::StoredParts(loads) = &outcome {
+            stored_parts.extend(loads.iter().cloned());
+            if loads.iter().map(|(_, indexes)| indexes.len()).sum::<usize>() < part_count {
+                return Ok(ControlFlow::Continue(()));
             }
         }
+        let mut notices = describe_skipped_parts(input, stored_parts);
+        if !matches!(outcome, LoadOutcome::Duplicate(_) | LoadOutcome::StoredParts(_)) {
+            notices.extend(report.format_notices(reporter.is_redacted || reporter.is_patient_list));
+        }
+        notices.iter().for_each(|notice| print_diagnostic(format_args!("note: {notice}")));
+        let save_mapping = || {
+            let options = self.options.clone().with_inferred(report.inferred_options);
+            arguments.save_mapping.as_ref().map_or(Ok(()), |path| write_toml(path, &options))
+        };
         let (load, summary) = match outcome {
             LoadOutcome::Stored(load, plan) => {
                 let summary = describe_stored_load(&input.name, &load, &plan);
@@ -167,48 +203,57 @@ impl Load<'_> {
                 let summary = self.describe_duplicate(&load);
                 (load, summary)
             }
+            LoadOutcome::StoredParts(_) => {
+                let loads = stored_parts.drain(..).map(|(load, _)| load);
+                let load = loads.max_by_key(|load| load.number).expect("a load holds the files");
+                (load, format!("{} was already loaded, so nothing was added", input.name))
+            }
             LoadOutcome::Planned(plan) => {
-                return Ok(write!(
-                    io::stdout(),
-                    "{}",
-                    reporter.format_dry_run(&input.name, &plan)
-                )?);
+                write!(io::stdout(), "{}", reporter.format_dry_run(&input.name, &plan))?;
+                return Ok(ControlFlow::Break(save_mapping()?));
             }
             LoadOutcome::Refused(plan) => {
                 return Err(reporter.report_refused_plan(input, &locations, &plan));
             }
         };
-        if let Some(path) = arguments.save_mapping.as_ref().filter(|_| !arguments.dry_run) {
-            let options = self.options.clone().with_inferred(report.inferred_options);
-            write_toml(path, &options).map_err(|error| report_failed_output(&summary, error))?;
-        }
-        report_publication(client, load.stored, &summary, self.arguments.expected_version.is_some())
-            .await
+        save_mapping().map_err(|error| report_failed_output(&summary, error))?;
+        let is_watched = arguments.expected_version.is_some();
+        report_publication(client, load.stored, &summary, is_watched).await.map(ControlFlow::Break)
     }
 
     /// Rejects an input that has been read without an error, but may be incomplete.
     fn check_input(&self, report: LoadReport) -> Result<LoadReport, InputError> {
         let Arguments { expected_version, data_files, .. } = self.arguments;
-        self.input
-            .check_endings(expected_version.is_some() && !self.options.allow_unterminated_line)?;
+        self.input.check_endings(
+            &report,
+            expected_version.is_some() && !self.options.allow_unterminated_line,
+        )?;
         match data_files.iter().all(|path| has_version(path, expected_version.as_ref())) {
             true => Ok(report),
             false => Err(InputError::new(&self.input.name, IngestError::ChangedFile)),
         }
     }
 
-    /// Equal bytes in two partitions are different inputs. But earlier releases ignored partitions, so
-    /// a stored identifier without them takes precedence.
+    /// Returns the identifier of the load of `parts`, and those that the owner must look for. A key or
+    /// a mode makes a repeated file harmless, and a label declares that all files are new.
     async fn identify_input(
         &self,
         client: &mut ControlClient,
-        report: &LoadReport,
-    ) -> CommandResult<LoadId> {
-        Ok(match (&self.arguments.load_id, report.partitioned_id) {
-            (Some(label), _) => LoadId::from_label(label),
-            (None, Some(id)) if self.find_load(client, report.content_id).await?.is_none() => id,
-            (None, _) => report.content_id,
-        })
+        parts: &[Part],
+    ) -> CommandResult<(LoadId, Vec<InputPart>)> {
+        if let Some(label) = &self.arguments.load_id {
+            return Ok((LoadId::from_label(label), Vec::new()));
+        }
+        let InputIds { id, legacy_ids } = InputIds::new(parts);
+        let loads = match parts.len() > 1 || legacy_ids != [id; 2] {
+            true => client.list_loads().await.map_err(classify_error)?,
+            false => Vec::new(),
+        };
+        let is_stored = |&id: &LoadId| self.find_load(&loads, id).is_some();
+        let has_parts =
+            self.declaration.get_mode() == LoadMode::Append.into() && !self.declaration.has_key();
+        let parts = describe_parts(if has_parts { parts } else { &[] }, &loads, self.key_secret);
+        Ok((legacy_ids.into_iter().find(is_stored).unwrap_or(id), parts))
     }
 
     /// Reports `error`, unless the input is appended already: an earlier release, or other options,
@@ -223,7 +268,7 @@ impl Load<'_> {
             UnknownAttribute { .. } | InvalidHeader { .. } | InvalidColumns(_) => {
                 !self.arguments.options.mappings.is_empty()
             }
-            RowCount { .. } | ChangedFile | Io(_) | InvalidCompression(_) => true,
+            RowCount { .. } | ChangedFile | Io(_) | InvalidCompression(_) | ZeroedGzipEnd => true,
             _ => false,
         };
         let is_append = self.options.mode.is_none_or(|mode| mode == LoadMode::Append);
@@ -235,10 +280,11 @@ impl Load<'_> {
         let Ok(id) = tokio::task::spawn_blocking(move || input.compute_content_id()).await? else {
             return Err(failure);
         };
-        let has_source = |load: &LoadSummary| {
+        let has_source = |load: &&LoadSummary| {
             load.source.as_ref().is_none_or(|source| *source == self.declaration.source)
         };
-        let Some(load) = self.find_load(client, id).await?.filter(has_source) else {
+        let loads = client.list_loads().await.map_err(classify_error)?;
+        let Some(load) = self.find_load(&loads, id).filter(has_source).cloned() else {
             return Err(failure);
         };
         let cause = failure.downcast_ref::<InputError>().map(|error| error.cause.to_string());
@@ -257,14 +303,9 @@ impl Load<'_> {
     }
 
     /// Returns the append of the input with `id`, unless it is undone.
-    async fn find_load(
-        &self,
-        client: &mut ControlClient,
-        id: LoadId,
-    ) -> CommandResult<Option<LoadSummary>> {
-        let loads = client.list_loads().await.map_err(classify_error)?;
+    fn find_load<'a>(&self, loads: &'a [LoadSummary], id: LoadId) -> Option<&'a LoadSummary> {
         let ids = [id, id.apply_key(&self.key_secret.0)];
-        Ok(loads.into_iter().rfind(|load| ids.contains(&load.stored.id) && !load.is_undone))
+        loads.iter().rfind(|load| ids.contains(&load.stored.id) && !load.is_undone)
     }
 }
 

@@ -177,6 +177,23 @@ pub fn describe_duplicate(name: &str, load: &LoadSummary) -> String {
     }
 }
 
+/// Returns a note for each load of `stored_parts` whose files are skipped.
+pub fn describe_skipped_parts(
+    input: &LoadInput,
+    stored_parts: &[(LoadSummary, Vec<usize>)],
+) -> Vec<String> {
+    let describe_load = |(load, file_indexes): &(LoadSummary, Vec<usize>)| {
+        format!(
+            "files skipped, because load {} {} them: {}, first {}",
+            load.number,
+            if load.is_undone { "was undone, and had" } else { "has stored" },
+            file_indexes.len(),
+            input.get_part_name(file_indexes[0]).unwrap_or(&input.name)
+        )
+    };
+    stored_parts.iter().map(describe_load).collect()
+}
+
 fn summarize_plan(plan: &Plan) -> String {
     let Plan { added_count, retracted_count, unchanged_count, input_count, .. } = plan;
     format!(

@@ -1,5 +1,6 @@
 //! Sends the batches of an input to the owner, while other threads parse and encode the next ones.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::thread::available_parallelism;
@@ -29,11 +30,13 @@ pub struct SentLoad {
     pub result: Result<Result<LoadReport, InputError>, OwnerError>,
 }
 
-/// Appends all records of `input` to the load that `client` has begun.
+/// Appends the records of `input` to the load that `client` has begun. The files with
+/// `skipped_indexes` are only read, since the notation and the checks of the others can depend on them.
 pub async fn send_input(
     client: &mut ControlClient,
     input: Arc<LoadInput>,
     settings: ReadSettings,
+    skipped_indexes: BTreeSet<usize>,
 ) -> CommandResult<SentLoad> {
     let (sender, mut batches) = mpsc::channel(MAX_QUEUED_BATCH_COUNT);
     let runtime = Handle::current();
@@ -47,6 +50,9 @@ pub async fn send_input(
         let mut pending_row_count = 0;
         let result =
             input.read_batches(&settings, |file_index, SourceBatch { records, positions }| {
+                if skipped_indexes.contains(&file_index) {
+                    return Ok(());
+                }
                 locations.add_records(file_index, &positions);
                 pending.push(records);
                 pending_row_count += positions.len();
@@ -82,12 +88,13 @@ pub async fn send_input(
 
 fn concatenate_batches(batches: Vec<LoadBatch>) -> LoadBatch {
     let (mut output, mut parts, mut row_count) = (LoadBatch::default(), Vec::new(), 0);
-    for LoadBatch { rows, keys, versions, is_deleted, spellings } in batches {
+    for LoadBatch { rows, keys, key_aliases, versions, is_deleted, spellings } in batches {
         if !is_deleted.is_empty() {
             output.is_deleted.resize(row_count, false);
         }
         output.is_deleted.extend(is_deleted);
         output.keys.extend(keys);
+        output.key_aliases.extend(key_aliases);
         output.spellings.extend(spellings);
         output.versions.extend(versions);
         row_count += rows.row_count;

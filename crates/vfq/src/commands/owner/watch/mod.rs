@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
 use tokio::process::Command;
-use vfq_ingest::{FileVersion, IngestOptions, LoadMode};
+use vfq_ingest::{FileVersion, IngestOptions, LoadMode, check_table_logs};
 use vfq_owner::{ControlClient, FileReport};
 
 use self::inputs::{InputKind, scan_directory};
@@ -57,6 +57,7 @@ impl Arguments {
         self.publish.config.read()?;
         self.read_mapping().map_err(Failure::usage)?;
         scan_directory(&self.directory, self.file_pattern.as_ref()).map_err(Failure::usage)?;
+        check_table_logs(&self.directory).map_err(Failure::usage)?;
         tracing::info!(directory = ?self.directory, "watching");
         let watcher = Watcher {
             schedule: Schedule::new(Duration::from_secs(self.debounce.into())),
@@ -113,6 +114,7 @@ impl Watcher {
         let Arguments { directory, file_pattern, debounce, .. } = &self.arguments;
         let start_time = Instant::now();
         let inputs = scan_directory(directory, file_pattern.as_ref())?;
+        check_table_logs(directory)?;
         self.poll_interval = MIN_POLL_INTERVAL.max(SCAN_PAUSE_FACTOR * start_time.elapsed());
         self.schedule.update_inputs(inputs, Instant::now());
         // A mapping that is still being written can be valid, and lack its key or columns.

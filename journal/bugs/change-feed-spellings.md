@@ -1,0 +1,12 @@
+# Change feeds lost deletions and doubled records
+
+- **Found by:** A model tester of data files.
+- **Symptom:** `--delete-if is_deleted=true` kept rows with `t` or `1`. The key `701.0000000000` added a second row for `701`. An error
+  advised `--multirow-keys`, which stored both images of an update.
+- **Cause:** Flags were compared as text, a key lost only a fraction of one zero, and the advice ignored the version.
+- **Fix:** A boolean word matches every spelling, and a new key loses any fraction of zeros. With a version, the advice names before images.
+  [The design](../input-identities.md) explains how stored keys stay valid.
+- **Tests:** `boolean_word_matches_every_spelling_except_in_a_legacy_recovery`,
+  `key_is_stored_as_its_alias_unless_an_earlier_release_has_stored_it_as_written`,
+  `change_feed_matches_decimal_keys_and_is_not_advised_to_store_both_images`.
+- **Cost:** A key with such a fraction is hashed and spooled twice.

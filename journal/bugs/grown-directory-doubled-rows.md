@@ -1,0 +1,11 @@
+# A directory that gained a part was appended again
+
+- **Found by:** A model reviewer of outside contracts.
+- **Symptom:** A repeated `--mode append`, or `watch` during a paused copy, stored the earlier parts twice. The guard on equal rows is
+  silent below 25%.
+- **Cause:** A load had one identifier for all its files.
+- **Fix:** The owner records a keyed hash of each file, and the command loads only the files that no load holds. [The
+  design](../input-identities.md) has the reasons.
+- **Tests:** `each_part_of_a_growing_directory_is_stored_once`, `recovery_skips_the_parts_that_the_original_load_has_skipped`,
+  `parts_of_a_load_outlive_a_rewrite_and_do_not_affect_a_legacy_recovery`.
+- **Cost:** 32 bytes for each file, on disk and in memory. A directory with both stored and new files is read twice.
