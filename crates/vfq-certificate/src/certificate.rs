@@ -6,7 +6,8 @@ use vfq_row_proof::row_sum::{ONE, OpenedRows, RowOpening, ZERO, build_eq_table, 
 
 use crate::error::VerifyError;
 use crate::plan::Plan;
-use crate::statement::{Section, Statement};
+use crate::sections::Section;
+use crate::statement::Statement;
 use crate::sumcheck::Sumcheck;
 
 #[derive(Serialize, Deserialize)]

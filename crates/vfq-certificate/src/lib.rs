@@ -7,8 +7,8 @@
 //! results, and [`verify_certificate`] checks the certificate that `prove_statement` creates.
 //! Proving needs the feature `prover`. Without it, this crate uses library arithmetic alone.
 //!
-//! To follow a verification, read `coverage`, `scan`, `statement`, `totals`, `plan`, `sumcheck` and
-//! `certificate`.
+//! To follow a verification, read `coverage`, `scan`, `statement`, `sections`, `totals`, `plan`,
+//! `sumcheck` and `certificate`.
 
 #![forbid(unsafe_code)]
 
@@ -21,6 +21,7 @@ macro_rules! expose_to_tests {
     };
 }
 
+mod budget;
 mod certificate;
 mod cost;
 mod coverage;
@@ -29,6 +30,7 @@ mod plan;
 #[cfg(feature = "prover")]
 mod prover;
 mod scan;
+mod sections;
 mod span;
 mod statement;
 mod sumcheck;
@@ -36,10 +38,9 @@ mod sumcheck;
 mod tests;
 mod totals;
 
+pub use self::budget::{Budget, BudgetError, Capacity, MAX_PIECE_COUNT};
 pub use self::certificate::verify_certificate;
-pub use self::cost::{
-    BudgetError, CostEstimator, MAX_PIECE_COUNT, ScanLoad, Shares, estimate_row_time_ns,
-};
+pub use self::cost::{Cost, ResultSize, ScanLoad, SpanSize};
 pub use self::coverage::{MAX_COLUMN_COUNT, MAX_CONJUNCTION_COUNT, is_covered};
 #[cfg(feature = "prover")]
 pub use self::error::ProveError;

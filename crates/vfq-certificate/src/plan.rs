@@ -12,7 +12,7 @@ use vfq_row_proof::row_sum::{
 };
 
 use crate::error::StatementError;
-use crate::statement::Section;
+use crate::sections::Section;
 use crate::totals::{GroupWeights, Totals};
 
 /// The dimension of the version. Those of the columns follow, and last that of the measure.

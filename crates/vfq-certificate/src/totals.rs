@@ -12,7 +12,7 @@ use vfq_row_proof::row_sum::{ONE, Scalar, Transcript, ZERO};
 
 use crate::error::StatementError;
 use crate::scan::PreparedScan;
-use crate::statement::Section;
+use crate::sections::{MAX_CACHED_GROUP_COUNT, Section};
 
 /// The weights of one grouping. Each is a hash of the seed, so one pass over the cells suffices.
 pub struct GroupWeights<'a> {
@@ -81,7 +81,11 @@ impl<'a> Totals<'a> {
         let row_count_weight = transcript.draw_challenge();
         by_version[0] = row_count_weight * Scalar::from(section.get_row_count(section.versions[0]));
         let (mut decoders, mut grouping_indexes) = (HashMap::default(), HashMap::default());
+        let mut cached_group_count = 0;
         for &(result_digest, result) in &section.results {
+            if cached_group_count > MAX_CACHED_GROUP_COUNT {
+                (decoders, cached_group_count) = Default::default();
+            }
             let shape = &result.scan.shape;
             let decoder = decoders.entry(shape.digest).or_insert_with(|| {
                 let find_grouping = |grouping| {
@@ -95,6 +99,7 @@ impl<'a> Totals<'a> {
             });
             (decoder.accumulator.add_cells(0, result.cells, section.get_row_count(result.version)))
                 .map_err(|source| StatementError::InvalidCells { result_digest, source })?;
+            cached_group_count += decoder.accumulator.group_count() - decoder.cell_weights.len();
             decoder.weight_new_groups(&mut groupings);
             // With one weight for each scan, errors at two versions could cancel.
             let totals = decoder.sum_last_cells(measure_weights);

@@ -14,13 +14,16 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
-use vfq_core::row_scan::{CellCodec, RowScan, RowScanError};
-use vfq_core::schema::Attribute;
+use vfq_core::ids::AttributeId;
+use vfq_core::row_scan::{CellCodec, Partition, RowScan, RowScanError};
+use vfq_core::schema::{Attribute, Domain};
+use vfq_core::value::Value;
 use vfq_rows::RowBatch;
 
 pub use self::evaluation::Scratch;
 use self::patient_numbers::PatientNumbers;
 use self::segment::Segment;
+use self::segment::dictionary::Dictionary;
 use self::segment::staging::StagedRows;
 pub use self::simd::Simd;
 use self::simd::prefetch_slice;
@@ -218,11 +221,38 @@ impl RowIndex {
         };
         let start = output.len();
         codec.encode_records(records, output);
+        scratch.cell_count = records.len() / codec.record_length();
         if output.len() - start > max_result_bytes {
             output.truncate(start);
             return Err(EvaluationError::TooLarge);
         }
         Ok(())
+    }
+
+    /// Returns an upper bound of the distinct keys that `partition` of `attribute` has in all rows,
+    /// that of NULL included. It reads only the ends of each segment's dictionary.
+    pub fn bound_group_count(&self, attribute: AttributeId, partition: &Partition) -> u64 {
+        let (mut value_count, mut min, mut max) = (0, i64::MAX, i64::MIN);
+        for Part { segment, .. } in &self.parts {
+            let Some(column) = segment.find_column(attribute) else { continue };
+            let dictionary = &segment.columns[column].dictionary;
+            let last_rank = dictionary.rank_count() - 1;
+            value_count += u64::from(last_rank).min(segment.row_count as u64);
+            if last_rank > 0
+                && !matches!(dictionary, Dictionary::ShortTexts(_))
+                && let Value::Integer(first) = dictionary.get_value(1)
+                && let Value::Integer(last) = dictionary.get_value(last_rank)
+            {
+                (min, max) = (min.min(first), max.max(last));
+            }
+        }
+        let domain = (min <= max).then(|| partition.apply_domain(Domain::Integers { min, max }));
+        match domain {
+            Some(Domain::Integers { min, max }) => {
+                value_count.min(max.abs_diff(min).saturating_add(1)) + 1
+            }
+            _ => value_count + 1,
+        }
     }
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use vfq_catalog::disclosure::check_scan;
 use vfq_catalog::scan_cost::{ScanCost, estimate_scan_cost};
-use vfq_certificate::ScanLoad;
+use vfq_certificate::{Capacity, ScanLoad, SpanSize};
 use vfq_core::attestation::PeriodNumber;
 use vfq_core::encoding::decode;
 use vfq_core::ids::{OwnerId, PinId};
@@ -58,9 +58,9 @@ pub(crate) struct AuthenticatedRequest {
 /// What a request adds to the certificate of each asked owner.
 pub(crate) struct CertificateLoad {
     pub period: PeriodNumber,
-    pub period_length: Duration,
+    pub capacity: Capacity,
     pub remaining_time: Duration,
-    pub scans: Vec<ScanLoad>,
+    pub scans: Vec<(ScanLoad, SpanSize)>,
 }
 
 pub(crate) struct ClassifiedScan {
@@ -143,13 +143,14 @@ pub(crate) fn authenticate_request(
     let (catalog, period_ms) = (state.catalog(), state.catalog().limits().period_ms.max(1));
     let mut certificate_load = catalog.has_certification().then(|| CertificateLoad {
         period: catalog.get_period(),
-        period_length: Duration::from_millis(period_ms),
+        capacity: Capacity::for_leader(Duration::from_millis(period_ms)),
         remaining_time: Duration::from_millis(period_ms - clock_ms % period_ms),
         scans: Vec::new(),
     });
     let mut add_load = |scan: &RowScan, row_count| {
         if let Some(load) = &mut certificate_load {
-            load.scans.push(ScanLoad::estimate(scan, catalog.attributes(), row_count, pin));
+            let span = SpanSize::estimate(pin, row_count);
+            load.scans.push((ScanLoad::estimate(scan, catalog.attributes(), &span), span));
         }
     };
     let (mut known_owners, mut classified) = (BTreeMap::new(), Vec::new());
@@ -183,8 +184,11 @@ fn classify_scan(
     let decoded: RowScan = decode(&scan).map_err(reject_scan)?;
     decoded.validate(schema).map_err(reject_scan)?;
     check_scan(state.catalog().limits().disclosure, &decoded, schema)?;
-    let row_count = estimate_mean_row_count(state, &owners);
-    add_load(&decoded, row_count);
+    let mut row_counts = sample_row_counts(state, &owners);
+    let row_count = row_counts.iter().sum::<u64>() / row_counts.len().max(1) as u64;
+    // With the mean, one owner's claim would raise the charge of every statement.
+    let median_index = row_counts.len().checked_sub(1).map(|last_index| last_index / 2);
+    add_load(&decoded, median_index.map_or(0, |index| *row_counts.select_nth_unstable(index).1));
     let ScanCost { evaluation_us, result_bytes } = estimate_scan_cost(&decoded, schema, row_count);
     let is_fast = evaluation_us <= MAX_FAST_EVALUATION_US
         && result_bytes <= MAX_FAST_RESULT_BYTES
@@ -203,15 +207,14 @@ fn classify_scan(
     })
 }
 
-/// Returns the mean row count of the active ones among `owners`, from a sample if they are all.
-fn estimate_mean_row_count(state: &RegistryState, owners: &OwnerSet) -> u64 {
+/// Returns the row counts of the active ones among `owners`, from a sample if they are all.
+fn sample_row_counts(state: &RegistryState, owners: &OwnerSet) -> Vec<u64> {
     let owner_count = state.owners().len();
     let step = if *owners == OwnerSet::all() { 1 + owner_count / ROW_COUNT_SAMPLE_SIZE } else { 1 };
     let sample =
         (0..owner_count as u32).step_by(step).map(OwnerId).filter(|&id| owners.contains(id));
     let roots = sample.filter_map(|owner| state.get_owner(owner)?.active_root());
-    let (sum, count) = roots.fold((0, 0), |(sum, count), root| (sum + root.row_count, count + 1));
-    sum / count.max(1)
+    roots.map(|root| root.row_count).collect()
 }
 
 fn reject_scan(error: impl std::fmt::Display) -> Rejection {

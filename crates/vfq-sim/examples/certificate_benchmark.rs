@@ -117,6 +117,22 @@ fn list_scans(options: &Options, dataset: &Dataset) -> anyhow::Result<Vec<RowSca
     Ok(scans.collect::<anyhow::Result<Vec<_>>>()?.into_iter().flatten().collect())
 }
 
+/// Charges `loads` to 800 analysts, in the budget of one core for the default period.
+fn print_charges(name: &str, loads: impl Iterator<Item = ScanLoad>, span: &SpanSize) {
+    let (loads, capacity) =
+        (Vec::from_iter(loads), Capacity::for_owner(Duration::from_mins(10), 1));
+    let (mut budget, start_time) = (Budget::default(), Instant::now());
+    let results = (0..).zip(&loads).map(|(index, load)| {
+        budget.charge_scans([MemberId(index % 800)], [(load, span)].into_iter(), &capacity)
+    });
+    let refused_count = results.filter(Result::is_err).count();
+    println!(
+        "the {name} refuses {refused_count} scans, and charges {:?} in {:.1?}",
+        budget.get_charges(),
+        start_time.elapsed()
+    );
+}
+
 fn main() -> anyhow::Result<()> {
     let options = Options::parse();
     let instruction_sets = InstructionSet::list_supported();
@@ -141,11 +157,12 @@ fn main() -> anyhow::Result<()> {
     scans.retain(is_covered);
     println!("{instruction_set:?}; {} of {scan_count} scans are covered", scans.len());
 
-    let mut estimator = CostEstimator::default();
-    let loads =
-        Vec::from_iter(scans.iter().map(|it| ScanLoad::estimate(it, &schema, options.rows, None)));
-    let admission = estimator.charge_scans(MemberId(0), loads.iter(), Duration::MAX);
-    println!("admission: {admission:?}, charged {:.1?}", estimator.get_charged_time());
+    let span = SpanSize::estimate(None, options.rows);
+    print_charges(
+        "leader",
+        scans.iter().map(|scan| ScanLoad::estimate(scan, &schema, &span)),
+        &span,
+    );
 
     // The retractions are copies of the first rows.
     prepare_prover();
@@ -179,7 +196,7 @@ fn main() -> anyhow::Result<()> {
         RootContext { network: NETWORK, owner: OWNER, version: 1, row_count, commitment };
 
     let get_version = |index: usize| index * (options.appends + 1) / scans.len();
-    let mut row_time_ns = 0;
+    let (mut loads, mut load_time) = (Vec::new(), Duration::ZERO);
     let cells = measure_step("row index", || {
         let (mut index, mut scratch, mut all_cells) =
             (RowIndex::default(), Scratch::default(), Vec::new());
@@ -189,12 +206,23 @@ fn main() -> anyhow::Result<()> {
             })?;
             let mut cells = Vec::new();
             index.evaluate(scan, &schema, usize::MAX, &mut scratch, &mut cells)?;
-            row_time_ns += estimate_row_time_ns(scratch.get_read_row_count(), scan.measures.len());
+            let size = ResultSize {
+                row_count: options.rows,
+                read_row_count: scratch.get_read_row_count(),
+                cell_count: scratch.get_cell_count(),
+                cell_bytes: cells.len() as u64,
+            };
+            let count_groups = |id, partition: &_| index.bound_group_count(id, partition);
+            let start_time = Instant::now();
+            let load = ScanLoad::from_result(scan, &schema, size, count_groups);
+            load_time += start_time.elapsed();
+            loads.push(load);
             all_cells.push(cells);
         }
         Ok(all_cells)
     })?;
-    println!("the owner charges {:.1?}", Duration::from_nanos(row_time_ns));
+    println!("computing the owner's loads took {load_time:.1?}");
+    print_charges("owner", loads.into_iter(), &SpanSize::new(0, false, options.rows, 0));
     let prepared = measure_step("prepare scans", || {
         let mut preparer = ScanPreparer::new(&schema);
         Ok(scans.iter().map(|scan| preparer.prepare_scan(scan)).collect::<Result<Vec<_>, _>>()?)

@@ -21,6 +21,9 @@ use crate::plan::{CONSTANT, Term};
 /// The fewest jobs that repay merging the rows that they cannot tell apart.
 const MIN_MERGED_JOB_COUNT: usize = 4;
 
+/// The memory of a task for each point: its three sums, and a step.
+const POINT_BYTES: usize = 200;
+
 type JobGroups<'a> = BTreeMap<(usize, usize), Vec<Job<'a>>>;
 
 pub struct Digit {
@@ -86,7 +89,12 @@ impl Digit {
                     }
                     matrix
                 };
-                let task_size = jobs.len().div_ceil(16 * rayon::current_num_threads()).max(1);
+                // Each running task has a kernel, with sums for every point.
+                let max_task_count = reader.limits.memory_bytes / 4 / (point_count * POINT_BYTES);
+                let thread_count = rayon::current_num_threads();
+                let task_count =
+                    if thread_count <= max_task_count { 16 * thread_count } else { max_task_count };
+                let task_size = jobs.len().div_ceil(task_count.max(1)).max(1);
                 if let Some(sums) =
                     jobs.par_chunks(task_size).map(run_task).reduce_with(add_vectors)
                 {

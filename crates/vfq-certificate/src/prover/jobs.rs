@@ -1,5 +1,6 @@
 //! Groups terms into jobs that read the same rows, and sorts a batch so that they read few.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use vfq_row_proof::row_sum::{Scalar, ZERO};
@@ -54,34 +55,54 @@ pub fn visit_runs(
     mut visit: impl FnMut(Range<u32>, Option<&Scalar>),
 ) {
     for range in &function.ranges {
-        let Some(steps) = function.grouping.map(|index| &plan.groupings[index]) else {
-            visit(range.clone(), None);
-            continue;
-        };
-        let (mut index, mut start) =
-            (steps.partition_point(|step| step.0 <= range.start), range.start);
-        while start < range.end {
-            let end = steps.get(index).map_or(range.end, |next| next.0.min(range.end));
-            visit(start..end, Some(&steps[index - 1].1));
-            (index, start) = (index + 1, end);
-        }
+        visit_range_runs(plan, function.grouping, range.clone(), &mut visit);
+    }
+}
+
+/// Like [`visit_runs`], for the function of `grouping` within one `range`.
+fn visit_range_runs(
+    plan: &Plan,
+    grouping: Option<usize>,
+    range: Range<u32>,
+    visit: &mut impl FnMut(Range<u32>, Option<&Scalar>),
+) {
+    let Some(steps) = grouping.map(|index| &plan.groupings[index]) else {
+        return visit(range, None);
+    };
+    let (mut index, mut start) = (steps.partition_point(|step| step.0 <= range.start), range.start);
+    while start < range.end {
+        let end = steps.get(index).map_or(range.end, |next| next.0.min(range.end));
+        visit(start..end, Some(&steps[index - 1].1));
+        (index, start) = (index + 1, end);
     }
 }
 
 /// Returns `scale` times the weighted sum of the functions of `job` in `dimension`.
 pub fn sum_functions(plan: &Plan, job: Job, dimension: usize, scale: Scalar) -> Steps {
-    let mut steps = Steps::new();
+    // The terms of a grouping are added up first, so its runs are visited once for all of them.
+    let mut factors = BTreeMap::<_, Steps>::new();
     for term in job {
         let function = &plan.dimensions[dimension].functions[term.functions[dimension] as usize];
-        let weight = term.weight * scale;
-        visit_runs(plan, function, |pieces, group_weight| {
-            let value = group_weight.map_or(weight, |group_weight| weight * group_weight);
-            match steps.last_mut() {
-                Some(last) if last.0 == pieces.start => last.1 += value,
-                _ => steps.push((pieces.start, value)),
+        let (weight, steps) = (term.weight * scale, factors.entry(function.grouping).or_default());
+        steps.extend(function.ranges.iter().flat_map(|it| [(it.start, weight), (it.end, -weight)]));
+    }
+    let mut steps = factors.remove(&None).unwrap_or_default();
+    for (grouping, factor_steps) in factors {
+        let mut factor = ZERO;
+        for &[(start, step), (end, _)] in merge_steps(factor_steps).array_windows() {
+            factor += step;
+            if factor == ZERO {
+                continue;
             }
-            steps.push((pieces.end, -value));
-        });
+            visit_range_runs(plan, grouping, start..end, &mut |pieces, group_weight| {
+                let value = group_weight.map_or(factor, |group_weight| factor * group_weight);
+                match steps.last_mut() {
+                    Some(last) if last.0 == pieces.start => last.1 += value,
+                    _ => steps.push((pieces.start, value)),
+                }
+                steps.push((pieces.end, -value));
+            });
+        }
     }
     merge_steps(steps)
 }

@@ -22,9 +22,11 @@ use vfq_row_proof::{CommittedRows, Lists, SegmentSource};
 use self::batch::BatchReader;
 use self::reduction::Reduction;
 use crate::certificate::{Certificate, SectionProof};
+use crate::cost::PIECE_MEMORY_BYTES;
 use crate::error::ProveError;
 use crate::plan::Plan;
-use crate::statement::{Section, Statement};
+use crate::sections::Section;
+use crate::statement::Statement;
 use crate::sumcheck::Sumcheck;
 
 type Result<T> = std::result::Result<T, ProveError>;
@@ -42,9 +44,9 @@ pub struct PeriodSegments<'a> {
 /// Bounds the work of [`prove_statement`].
 #[derive(Clone, Copy)]
 pub struct ProverLimits<'a> {
-    /// The most memory for the rows and tables of the sumcheck. With less than 350 bytes a row,
-    /// each pass reads some segments again. The statement's plan, and then one part of the scan
-    /// argument of up to 512 MiB, are not included.
+    /// The most memory for a section's pieces, and for the rows and tables of its sumcheck. With
+    /// less than 350 bytes a row, each pass reads some segments again. The statement, and then one
+    /// part of the scan argument of up to 512 MiB, are not included.
     pub memory_bytes: usize,
     /// Polled between small steps. Once it holds, proving fails with [`ProveError::Cancelled`].
     pub is_cancelled: &'a (dyn Fn() -> bool + Sync),
@@ -92,7 +94,10 @@ fn prove_section(
     let (mut plan, transcript) = Plan::new(section, &rows.rows, None)?;
     expose_to_tests!(VersionPieces(&mut plan.version_pieces));
     let mut sumcheck = Sumcheck::new(transcript, plan.version_totals.iter().sum());
-    let reader = BatchReader::new(&plan, &rows, limits);
+    let piece_count: usize = plan.columns.iter().map(|column| column.piece_starts.len()).sum();
+    let piece_bytes = (piece_count * PIECE_MEMORY_BYTES as usize).min(limits.memory_bytes / 2);
+    let memory_bytes = limits.memory_bytes - piece_bytes;
+    let reader = BatchReader::new(&plan, &rows, ProverLimits { memory_bytes, ..limits });
     let (eq_tables, row_total) = Reduction::new(&plan, reader, &mut sumcheck).bind_dimensions()?;
 
     let ([claim, blinding], term_value) = (sumcheck.opening, plan.evaluate_terms(&eq_tables));

@@ -3,28 +3,45 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use vfq_core::base_schema::{AGE, DAYS_SUPPLY, DISPENSE_AMOUNT, SERVICE_DATE, build_base_schema};
-use vfq_core::ids::MemberId;
+use vfq_core::ids::{AttributeId, MemberId};
 use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::RowScan;
+use vfq_core::schema::{Attribute, ValueType};
 use vfq_core::value_set::ValueSet;
 
-use super::period::count_rows;
+use super::period::{Period, build_rows, count_rows};
+use super::random::Sampler;
+use super::sections::build_histogram;
 use crate::*;
 
 const PERIOD: Duration = Duration::from_secs(600);
+const ROW_COUNT: u64 = 3_000_000;
 
-fn charge_scan(
-    estimator: &mut CostEstimator,
+fn get_charged_time(budget: &Budget) -> Duration {
+    Duration::from_nanos(budget.get_charges()[0].time_ns)
+}
+
+fn charge_scan(budget: &mut Budget, analyst: u32, scan: &RowScan) -> Result<Duration, BudgetError> {
+    let (span, start) = (SpanSize::estimate(None, ROW_COUNT), get_charged_time(budget));
+    let load = ScanLoad::estimate(scan, &build_base_schema(), &span);
+    let capacity = Capacity::for_leader(PERIOD);
+    budget.charge_scans([MemberId(analyst)], [(&load, &span)].into_iter(), &capacity)?;
+    Ok(get_charged_time(budget) - start)
+}
+
+/// Charges `load` to `analyst` at an owner with one core and the shortest budget.
+fn charge_owner(
+    budget: &mut Budget,
     analyst: u32,
-    scan: &RowScan,
-) -> Result<Duration, BudgetError> {
-    let (load, start) = (
-        ScanLoad::estimate(scan, &build_base_schema(), 3_000_000, None),
-        estimator.get_charged_time(),
-    );
-    estimator.charge_scans(MemberId(analyst), [&load].into_iter(), PERIOD)?;
-    Ok(estimator.get_charged_time() - start)
+    load: &ScanLoad,
+    span: &SpanSize,
+) -> Result<(), BudgetError> {
+    let capacity = Capacity::for_owner(Duration::from_secs(10), 1);
+    budget.charge_scans([MemberId(analyst)], [(load, span)].into_iter(), &capacity)
 }
 
 fn list_amounts(amounts: Range<i64>) -> RowScan {
@@ -44,22 +61,22 @@ fn sum_amounts(number: i64, days: Range<i64>) -> RowScan {
 
 #[test]
 fn only_new_literals_count_against_the_pieces_of_a_column() {
-    let estimator = &mut CostEstimator::default();
+    let budget = &mut Budget::default();
     let [first, repeated] =
-        [0, 1].map(|analyst| charge_scan(estimator, analyst, &list_amounts(0..100_000)).unwrap());
+        [0, 1].map(|analyst| charge_scan(budget, analyst, &list_amounts(0..100_000)).unwrap());
     assert!(10 * repeated < first, "{repeated:?} after {first:?}");
     let scan = list_amounts(90_000..110_000);
-    let error = charge_scan(estimator, 0, &scan).unwrap_err();
+    let error = charge_scan(budget, 0, &scan).unwrap_err();
     assert!(matches!(error, BudgetError::Pieces { count: 20_000, .. }), "{error}");
-    charge_scan(estimator, 1, &scan).unwrap();
+    charge_scan(budget, 1, &scan).unwrap();
 }
 
 #[test]
 fn scans_that_differ_only_in_dates_are_charged_for_each_row_once() {
-    let estimator = &mut CostEstimator::default();
+    let budget = &mut Budget::default();
     let mut charge_years = |get_number: fn(i64) -> i64| {
         let scans = (0..40).map(|index| sum_amounts(get_number(index), index..index + 365));
-        scans.map(|scan| charge_scan(estimator, 0, &scan).unwrap()).sum::<Duration>()
+        scans.map(|scan| charge_scan(budget, 0, &scan).unwrap()).sum::<Duration>()
     };
     let [shared, distinct] = [charge_years(|_| 0), charge_years(|index| 1 + index)];
     assert!(Duration::from_millis(30) < shared && 3 * shared < distinct, "{shared:?} {distinct:?}");
@@ -68,15 +85,87 @@ fn scans_that_differ_only_in_dates_are_charged_for_each_row_once() {
 #[test]
 fn greedy_analysts_stay_within_the_capacity_and_leave_a_share_to_another() {
     for analyst_count in [1, 20] {
-        let estimator = &mut CostEstimator::default();
+        let budget = &mut Budget::default();
         let results = (0..12_000).map(|number| {
             let measures = vec![DISPENSE_AMOUNT, DAYS_SUPPLY];
             let scan = RowScan { measures, ..sum_amounts(number, 0..20_000) };
-            charge_scan(estimator, number as u32 % analyst_count, &scan)
+            charge_scan(budget, number as u32 % analyst_count, &scan)
         });
         let last = results.last().unwrap();
         assert!(matches!(last, Err(BudgetError::CpuTime { .. })), "{last:?}");
-        assert!((PERIOD * 3 / 4..PERIOD).contains(&estimator.get_charged_time()));
-        charge_scan(estimator, analyst_count, &sum_amounts(1 << 19, 0..20_000)).unwrap();
+        assert!((PERIOD * 3 / 4..PERIOD).contains(&get_charged_time(budget)));
+        charge_scan(budget, analyst_count, &sum_amounts(1 << 19, 0..20_000)).unwrap();
+    }
+}
+
+/// The least time that was measured for an announced column, and for a claimed value.
+const MEASURED_COLUMN_TIME: Duration = Duration::from_millis(28);
+const MEASURED_VALUE_TIME: Duration = Duration::from_micros(10);
+
+#[test]
+fn charges_cover_the_sections_and_the_size_of_the_certificate_in_any_order() {
+    let announced = (0..70).map(|_| Attribute::new("flag", ValueType::Integer { min: 0, max: 3 }));
+    let mut sampler = Sampler::new(2, build_base_schema().into_iter().chain(announced).collect());
+    let period = Period::new(&sampler.schema.clone(), &sampler.sample_rows(60, 20), &[60], &[]);
+    let (span, random) = (SpanSize::new(0, false, 60, 0), &mut ChaCha8Rng::seed_from_u64(1));
+    for (attribute_ids, max_count) in [(9..45, 32), (0..79, 4), (20..50, 20)] {
+        let (mut budget, mut claims, mut refused_count) = (Budget::default(), Vec::new(), 0);
+        for _ in 0..200 {
+            let count = random.random_range(max_count / 2..=max_count);
+            let ids = attribute_ids.clone().choose_multiple(random, count).into_iter();
+            let is_present = ValueSet::single(vfq_core::value::Value::Null).complement();
+            let filter =
+                Predicate::and(ids.map(|id| Predicate::In(AttributeId(id), is_present.clone())));
+            let (claim, load) = period.measure_scan(&count_rows(filter));
+            let charges = budget.get_charges();
+            if charge_owner(&mut budget, 0, &load, &span).is_ok() {
+                claims.push(claim);
+            } else {
+                assert_eq!(budget.get_charges(), charges);
+                refused_count += 1;
+            }
+        }
+        assert!(refused_count > 0 && claims.len() > 5, "{refused_count} were refused");
+        let column_count: usize = period.logged.with_statement(&claims, |statement| {
+            let sections = statement.list_sections().unwrap();
+            let formats = sections.iter().flat_map(|section| section.list_formats());
+            formats.filter(|format| format.attribute.0 >= 9).count()
+        });
+        assert!(MEASURED_COLUMN_TIME * column_count as u32 <= get_charged_time(&budget));
+        let upload_bytes: u64 = budget.get_charges().iter().map(|cost| cost.upload_bytes).sum();
+        assert!(period.assert_certifies(&claims).len() as u64 <= upload_bytes);
+        let (_, load) = period.measure_scan(&sum_amounts(0, 0..20_000));
+        charge_owner(&mut budget, 1, &load, &span).unwrap();
+    }
+}
+
+#[test]
+fn each_new_bucket_width_pays_for_its_values_and_a_repeated_one_does_not() {
+    let rows = build_rows(DISPENSE_AMOUNT, (0..20_000).map(|row| 4_000 * row));
+    let period = Period::new(&build_base_schema(), &rows, &[20_000], &[]);
+    let span = SpanSize::new(0, false, 20_000, 0);
+    let count_admitted = |get_width: fn(i64) -> i64| {
+        let mut budget = Budget::default();
+        let loads = (2..102).map(|index| period.measure_scan(&build_histogram(get_width(index))).1);
+        loads.filter(|load| charge_owner(&mut budget, 0, load, &span).is_ok()).count() as u32
+    };
+    let time = MEASURED_VALUE_TIME * 20_000 * count_admitted(|index| index);
+    assert!(Duration::from_secs(2) < time && time < Duration::from_secs(10), "{time:?}");
+    assert_eq!(count_admitted(|_| 7), 100);
+}
+
+#[test]
+fn each_span_pays_for_its_sections_and_only_a_pin_charges_an_analyst() {
+    let period = Period::new(&build_base_schema(), &build_rows(AGE, [1, 2]), &[2], &[]);
+    let (_, load) = period.measure_scan(&sum_amounts(0, 0..20_000));
+    for (is_pinned, expected_count) in [(false, 12), (true, 5)] {
+        let mut budget = Budget::default();
+        let mut charge_span = |key, is_pinned| {
+            charge_owner(&mut budget, 0, &load, &SpanSize::new(key, is_pinned, 1_000_000, 0))
+        };
+        let count = (0..100).take_while(|&key| charge_span(key, is_pinned).is_ok()).count();
+        assert_eq!(count, expected_count);
+        charge_span(0, is_pinned).unwrap();
+        charge_span(100, !is_pinned).unwrap();
     }
 }

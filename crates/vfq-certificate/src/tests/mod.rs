@@ -7,6 +7,7 @@ mod honest;
 mod malformed;
 mod period;
 mod random;
+mod sections;
 
 use std::cell::RefCell;
 

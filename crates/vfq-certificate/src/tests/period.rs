@@ -118,6 +118,21 @@ impl Period {
         (scan.clone(), version, cells)
     }
 
+    /// Returns the true claim of `scan` at version 0, and the load that an owner computes for it.
+    pub fn measure_scan(&self, scan: &RowScan) -> (Claim, ScanLoad) {
+        let (mut cells, mut scratch) = (Vec::new(), Scratch::default());
+        let (index, schema) = (&self.indexes[0], &self.logged.schema);
+        index.evaluate(scan, schema, 1 << 30, &mut scratch, &mut cells).unwrap();
+        let size = ResultSize {
+            row_count: self.logged.first_root.row_count,
+            read_row_count: scratch.get_read_row_count(),
+            cell_count: scratch.get_cell_count(),
+            cell_bytes: cells.len() as u64,
+        };
+        let count_groups = |id, partition: &_| index.bound_group_count(id, partition);
+        ((scan.clone(), 0, cells), ScanLoad::from_result(scan, schema, size, count_groups))
+    }
+
     /// Returns `claim` after `edit` has changed its cells.
     pub fn edit_cells(
         &self,
@@ -135,6 +150,14 @@ impl Period {
         claims: &[Claim],
         limits: ProverLimits,
     ) -> Result<Vec<u8>, ProveError> {
+        self.logged.with_statement(claims, |statement| self.prove_statement(statement, limits))
+    }
+
+    pub fn prove_statement(
+        &self,
+        statement: &Statement,
+        limits: ProverLimits,
+    ) -> Result<Vec<u8>, ProveError> {
         let layouts =
             self.first_segments.map(|segments| Layout { segments: list_summaries(segments) });
         let sources =
@@ -143,7 +166,7 @@ impl Period {
             .map(|list| CommittedRows { layout: &layouts[list], sources: &sources[list] });
         let appended = &Vec::from_iter(self.appended_segments.iter().map(|segment| segment as _));
         let segments = PeriodSegments { first_root: Lists { rows, retractions }, appended };
-        self.logged.with_statement(claims, |statement| prove_statement(statement, segments, limits))
+        prove_statement(statement, segments, limits)
     }
 
     #[track_caller]

@@ -49,6 +49,7 @@ pub struct Scratch {
     records: [Vec<u64>; 3],
     /// Whether the last evaluation ended early, which leaves its rows in `totals`.
     is_incomplete: bool,
+    pub(crate) cell_count: usize,
 }
 
 impl Scratch {
@@ -66,6 +67,11 @@ impl Scratch {
     /// of a certificate reads about as many.
     pub fn get_read_row_count(&self) -> u64 {
         self.buffers.read_row_count as u64
+    }
+
+    /// Returns the number of cells of the last successful evaluation.
+    pub fn get_cell_count(&self) -> u64 {
+        self.cell_count as u64
     }
 
     /// Releases large buffers, and the state of an evaluation that ended early.

@@ -80,10 +80,10 @@ pub(crate) fn answer_lane(
     let mut refusals = SmallVec::<[Option<Refusal>; 64]>::new();
     let (certifies, now) = (service.journal.is_enabled(), Instant::now());
     let charge_certificate = |index: usize| {
-        let period = Duration::from_millis(state.catalog().limits().period_ms);
+        let period = Duration::from_millis(state.catalog().limits().period_ms.max(1));
         let askers = task.scans[index].askers.iter().map(|&(analyst, _)| analyst);
-        let capacity = (period, service.workers.get_thread_count());
-        proving_budget.charge_scan(askers, results.get_proving_time_ns(index), capacity, now)
+        let load = (results.get_load(index), task.pin, evaluator.root);
+        proving_budget.charge_scan(askers, load, (period, service.workers.get_thread_count()), now)
     };
     let withhold_leaf = |index: usize, leaf: ResultLeaf<'_>| {
         let is_unasked = task.scans[index].askers.iter().all(|&(analyst, _)| is_limited(analyst));

@@ -7,15 +7,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use vfq_certificate::{ScanCache, SpanRows, verify_certificate};
-use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, SEX};
+use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, DISPENSE_AMOUNT, SEX};
 use vfq_core::encoding::{decode, encode};
 use vfq_core::entry::{MemberEnrollment, OwnerEnrollment, Role, Write};
 use vfq_core::format_version::FormatVersion;
 use vfq_core::hash::{Hash, hash_value};
 use vfq_core::ids::{MemberId, NetworkId};
 use vfq_core::keys::{Signable, Signed};
+use vfq_core::level::Level;
 use vfq_core::round::{Assignment, Lane, LaneId, ResultLeaf, ResultRoot, RoundId};
-use vfq_core::row_scan::RowScan;
+use vfq_core::row_scan::{Partition, RowScan};
 use vfq_files::write_secret_key;
 use vfq_protocol::certification::*;
 use vfq_protocol::proofs::MissingReason;
@@ -333,18 +334,23 @@ async fn interrupted_uploads_resume_without_repeating_a_byte() {
 }
 
 #[tokio::test]
-async fn withholds_a_result_that_it_cannot_certify_within_a_period() {
-    // Two cores read 160,000 rows in an analyst's share of this period.
-    let certified = CertifiedNetwork::start(1);
+async fn withholds_only_the_results_that_it_cannot_certify_in_time() {
+    let certified = CertifiedNetwork::start(10_000);
     let (owner, mut model) = start_model(&certified.network, 100).await;
     wait_until(|| owner.get_status().certification.certifier_count > 0).await;
-    let network = &certified.network;
-    network.request_cells(network.get_root().version).await.unwrap();
     model.load(&owner, generate_batch(170_000), []).await.unwrap();
-    assert_eq!(
-        network.request_cells(network.get_root().version).await,
-        Err(MissingReason::RateLimit)
-    );
+    let (network, version) = (&certified.network, certified.network.get_root().version);
+    // Each result claims 100,000 amounts, and two cores prove about eight of them in a period.
+    for width in 2.. {
+        assert!(width < 100, "every histogram was answered");
+        let mut scan = group_by(&[DISPENSE_AMOUNT, AGE]);
+        scan.groups[1].partition = Partition::Level(Level::Bucket(width));
+        if let Err(reason) = network.request_result(version, &encode(&scan)).await {
+            assert!(reason == MissingReason::RateLimit && width > 5, "{reason:?} at {width}");
+            break;
+        }
+    }
+    network.request_cells(version).await.unwrap();
 }
 
 #[tokio::test]

@@ -1,7 +1,9 @@
 //! Refuses the requests that an owner with one core could not certify within one period.
 
+use std::time::Duration;
+
 use metrics::gauge;
-use vfq_certificate::CostEstimator;
+use vfq_certificate::Budget;
 use vfq_core::attestation::PeriodNumber;
 use vfq_protocol::RequestError;
 
@@ -11,22 +13,20 @@ use crate::rounds::AuthenticatedRequest;
 #[derive(Default)]
 pub(super) struct CertificateBudget {
     period: PeriodNumber,
-    estimator: CostEstimator,
+    budget: Budget,
 }
 
 impl CertificateBudget {
     pub fn charge_request(&mut self, request: &AuthenticatedRequest) -> Result<(), RequestError> {
         let Some(load) = &request.certificate_load else { return Ok(()) };
         if load.period > self.period {
-            *self = Self { period: load.period, estimator: CostEstimator::default() };
+            *self = Self { period: load.period, budget: Budget::default() };
         }
-        let result = self.estimator.charge_scans(
-            request.asker.analyst,
-            load.scans.iter(),
-            load.period_length,
-        );
+        let scans = load.scans.iter().map(|(load, span)| (load, span));
+        let result = self.budget.charge_scans([request.asker.analyst], scans, &load.capacity);
+        let charged_time = Duration::from_nanos(self.budget.get_charges()[0].time_ns);
         gauge!("vfq_registry_certificate_budget_used_ratio")
-            .set(self.estimator.get_charged_time().div_duration_f64(load.period_length));
+            .set(charged_time.div_duration_f64(load.capacity.duration));
         result.map_err(|error| {
             let remaining_seconds = load.remaining_time.as_secs() + 1;
             RequestError::Overloaded(format!(
