@@ -194,7 +194,15 @@ def test_failed_save_keeps_the_answer_and_downloads_nothing(page):
 def test_mask_set_after_run_applies_to_the_page_and_downloads(page, cluster):
     run_query(page, BY_WARD)
     expect(page.locator("figure [data-value]")).to_have_count(4)
+    page.get_by_label("Mask cells below").fill("11")
+    # No patients have been counted, so the query must run again.
+    expect(page.get_by_text("run it again with the mask").first).to_be_visible()
+    expect(page.get_by_role("cell", name="masked")).to_have_count(4)
+    run_query(page, BY_WARD)
+    expect(page.get_by_text("run it again with the mask")).to_have_count(0)
+    expect(page.get_by_role("cell", name="masked")).to_have_count(4)
     page.get_by_label("Mask cells below").fill("2")
+    page.keyboard.press("Tab")
     expect(page.get_by_role("cell", name="masked")).to_have_count(3)
     # An invalid value must not turn the mask off.
     page.get_by_label("Mask cells below").fill("-2")
@@ -202,7 +210,7 @@ def test_mask_set_after_run_applies_to_the_page_and_downloads(page, cluster):
     expected = cluster.run_query("--format=csv", "--min-cell-count=2", BY_WARD).stdout
     assert download_file(page, "Download CSV").read_text(encoding="utf-8") == expected
     svg = download_file(page, "Download SVG").read_text(encoding="utf-8")
-    assert svg.count("data-value") == 1 and "fewer than 2 records, not drawn: 3" in svg
+    assert svg.count("data-value") == 1 and "fewer than 2 patients, not drawn: 3" in svg
     page.get_by_label("Mask cells below").fill("")
     page.keyboard.press("Tab")
     expect(page.locator("figure [data-value]")).to_have_count(4)
@@ -247,14 +255,17 @@ def test_downloads_identify_their_statement(page):
     assert len(digests) == 2
 
 
-def test_mask_set_during_a_query_applies_to_its_answer(page):
+@pytest.mark.parametrize(("initial_mask", "expected"), [("", "masked"), ("11", "2")])
+def test_mask_set_during_a_query_applies_to_its_answer(page, initial_mask, expected):
+    page.get_by_label("Mask cells below").fill(initial_mask)
     routes = []
     page.route("**/api/query", lambda route: routes.append(route))
     with page.expect_request("**/api/query"):
         run_query(page, BY_WARD)
     page.get_by_label("Mask cells below").fill("2")
+    page.keyboard.press("Tab")
     routes[0].continue_()
-    assert [count for _, count in read_table(page)] == ["masked", "2", "masked", "masked"]
+    assert [count for _, count in read_table(page)] == ["masked", expected, "masked", "masked"]
 
 
 def test_settings_survive_a_reload_and_the_mask_reaches_a_new_tab(page, proxy):

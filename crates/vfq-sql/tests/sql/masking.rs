@@ -266,6 +266,14 @@ fn sum_rests_on_the_patients_whose_value_is_not_zero() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: zeros without a patient key count as contributions")]
+fn known_issue_mask_hides_a_sum_of_one_unkeyed_record_among_zeros() {
+    let owner = Owner::new([(50, 0); 40].into_iter().chain([(50, 900)]));
+    let actual = owner.list_masking_counts("SELECT SUM(dispense_amount) FROM records");
+    assert_eq!(actual, [1], "known issue: zeros without a patient key count as contributions");
+}
+
+#[test]
 fn row_that_a_condition_selects_rests_on_the_tested_values() {
     let owner = create_clinic();
     let list_counts = |sql: &str, get_count: fn(&ResultRow) -> u64| {
