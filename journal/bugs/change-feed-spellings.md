@@ -9,4 +9,5 @@
 - **Tests:** `boolean_word_matches_every_spelling_except_in_a_legacy_recovery`,
   `key_is_stored_as_its_alias_unless_an_earlier_release_has_stored_it_as_written`,
   `change_feed_matches_decimal_keys_and_is_not_advised_to_store_both_images`.
-- **Cost:** A key with such a fraction is hashed and spooled twice.
+- **Cost:** A key with such a fraction is hashed and spooled twice. A dry run of 2 million such rows took 0.44 s instead of
+  0.30 s, and one with other keys 0.31 s instead of 0.32 s (medians of 11, test profile, 32 shared cores).

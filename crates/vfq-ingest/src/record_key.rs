@@ -19,7 +19,7 @@ use crate::key_secret::KeySecret;
 use crate::number::is_scientific_integer;
 use crate::options::IngestOptions;
 use crate::partition::Partition;
-use crate::value::{is_null_marker, parse_flag};
+use crate::value::{is_null_marker, parse_boolean};
 
 const ISO_DATE_SIZE_BYTES: usize = "2024-12-31".len();
 
@@ -236,7 +236,7 @@ impl DeletionRule {
 fn is_same_flag(text: &[u8], field: &[u8]) -> bool {
     text.eq_ignore_ascii_case(field)
         || text.len().max(field.len()) > 1
-            && parse_flag(text).is_some_and(|flag| parse_flag(field) == Some(flag))
+            && parse_boolean(text).is_some_and(|flag| parse_boolean(field) == Some(flag))
 }
 
 /// NULL precedes every value. A timestamp counts nanoseconds. Without an offset it is in UTC, so that no option changes it.

@@ -13,10 +13,8 @@ use vfq_core::schema::{CodeSystem, ValueType};
 use vfq_core::value::{MAX_TEXT_BYTES, Value, encode_date};
 use vfq_store::PatientSpelling;
 
-pub(crate) use self::spellings::is_null_marker;
-use self::spellings::{
-    has_precision, is_atc_substance, is_integer_as_float, parse_boolean, remove_formula,
-};
+use self::spellings::{has_precision, is_atc_substance, is_integer_as_float, remove_formula};
+pub(crate) use self::spellings::{is_null_marker, parse_boolean};
 use crate::columns::MappedColumn;
 use crate::date::{
     ParsedDate, Precision, has_day_after_year, interpret_date, is_sentinel_date, is_sentinel_text,
@@ -365,7 +363,10 @@ impl ValueParser {
                 let outside_domain = ValueError::OutsideDomain(ValueType::PatientKey);
                 Ok((self.patient_hasher.as_ref().ok_or(outside_domain)?.compute_key(text)?, None))
             }
-            ValueType::Boolean => Ok((i64::from(parse_boolean(text)?).into(), None)),
+            ValueType::Boolean => {
+                let flag = parse_boolean(text.as_bytes()).ok_or(ValueError::InvalidBoolean)?;
+                Ok((i64::from(flag).into(), None))
+            }
             ValueType::Code { system: CodeSystem::Plain, .. } if is_integer_as_float(text) => {
                 Err(ValueError::CodeAsFloat)
             }
@@ -452,11 +453,4 @@ impl ValueParser {
             .filter(|value| self.value_type.admits(value))
             .ok_or_else(|| ValueError::OutsideDomain(self.value_type.clone()))
     }
-}
-
-/// Returns the boolean that `field` spells. A long field is rejected without a copy.
-#[inline]
-pub(crate) fn parse_flag(field: &[u8]) -> Option<bool> {
-    let field = Some(field).filter(|field| field.len() <= "false".len())?;
-    parse_boolean(str::from_utf8(field).ok()?).ok()
 }

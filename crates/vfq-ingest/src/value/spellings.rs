@@ -1,6 +1,5 @@
 //! Recognizes how other programs write NULL, booleans, protected texts and imprecise numbers.
 
-use crate::error::ValueError;
 use crate::number::is_scientific_integer;
 
 /// How databases, spreadsheets, R, SAS, SPSS and Python write NULL. Case is ignored.
@@ -43,10 +42,12 @@ pub(super) fn is_atc_substance(text: &str) -> bool {
     !text.contains('.') && list_digit_flags(text) == list_digit_flags("A10BA02")
 }
 
-pub(super) fn parse_boolean(text: &str) -> Result<bool, ValueError> {
-    match text.to_ascii_lowercase().as_str() {
-        "true" | "t" | "yes" | "y" | "1" => Ok(true),
-        "false" | "f" | "no" | "n" | "0" => Ok(false),
-        _ => Err(ValueError::InvalidBoolean),
+#[inline]
+pub(crate) fn parse_boolean(text: &[u8]) -> Option<bool> {
+    let is_any =
+        |words: [&str; 5]| words.iter().any(|word| text.eq_ignore_ascii_case(word.as_bytes()));
+    match is_any(["true", "t", "yes", "y", "1"]) {
+        true => Some(true),
+        false => is_any(["false", "f", "no", "n", "0"]).then_some(false),
     }
 }
