@@ -18,11 +18,21 @@ The list of files is a record beside the load, so the load's format is unchanged
 rows protects its files, until the load is repeated. Releases of format 4 wrote no list. Their loads are found as the first files of
 the directory, by time or by name, and a repetition of such a load writes its list.
 
+`watch` first skipped every file of an undone load, so it stored a corrected export without its unchanged files. Skipping them only in a
+directory that has all of them is still a guess: the load may have been undone because a part was missing. So `watch` skips a directory
+with all those files and no new one, loads a directory in which some were replaced, and refuses the other two cases.
+
 ## Keys such as `701.00`
 
 The obvious fix, trimming every zero before hashing, would double all rows of an owner whose exports always had such keys. A setting
 for each source would leave old sources unfixed. So the command sends both hashes, and the owner uses the written one only if the
 source has it. A key that an earlier release stored as `701.00` therefore still differs from `701`, until a `replace`.
+
+At first a tombstone also counted as having the written key, so `701.00` missed the live `701` even after that `replace`. Ignoring
+tombstones would let an old version or a repeated append restore a deleted record. One counts while it rejects the record and `701` has no row.
+
+`2.000` is 2 in a DECIMAL(10,3) export and 2,000 in a German one. The first guess merged two records, and the second would double one.
+A refusal only where the source has the key `2` would miss the reverse order, so the reader requires the decimal separator.
 
 ## Deletion flags
 

@@ -102,7 +102,14 @@ impl PatientHasher {
 
 /// Fails if `identifier` stands for a missing one. Returns whether it may.
 pub(crate) fn check_placeholder(identifier: &str) -> Result<bool, ValueError> {
-    let text = remove_zero_fraction(identifier).rsplit('/').next().unwrap_or_default();
+    // A slash can also be a digit of Base64, so it must follow a word or the type of a FHIR reference.
+    let is_reference = |prefix: &str| {
+        prefix.bytes().all(|byte| byte.is_ascii_alphabetic())
+            || prefix.rsplit('/').next().is_some_and(|name| name.eq_ignore_ascii_case("patient"))
+    };
+    let text = remove_zero_fraction(identifier);
+    let reference = text.rsplit_once('/').filter(|(prefix, _)| is_reference(prefix));
+    let text = reference.map_or(text, |(_, id)| id);
     let characters = text.chars().filter(|character| character.is_alphanumeric());
     let characters = characters.map(|character| character.to_ascii_lowercase());
     let is_run = ['0', '9'].iter().any(|&digit| characters.clone().all(|other| other == digit));

@@ -17,7 +17,7 @@ use crate::error::{IngestError, KeyError, Position};
 use crate::field::Field;
 use crate::key_secret::KeySecret;
 use crate::number::is_scientific_integer;
-use crate::options::IngestOptions;
+use crate::options::{DecimalSeparator, IngestOptions};
 use crate::partition::Partition;
 use crate::value::{is_null_marker, parse_boolean};
 
@@ -59,6 +59,7 @@ pub(crate) struct KeyReader {
     deletes_all_rows: bool,
     /// For each of `names`, the field of a row that lacks the column.
     default_fields: Vec<Vec<u8>>,
+    decimal_separator: Option<DecimalSeparator>,
     pub secret: KeySecret,
     /// As [`crate::ReadSettings::has_legacy_rules`].
     pub has_legacy_rules: bool,
@@ -120,6 +121,7 @@ impl KeyReader {
             version_column_count: options.version_columns.len(),
             deletion_rules,
             deletes_all_rows,
+            decimal_separator: options.decimal_separator,
             secret,
             has_legacy_rules: false,
         }
@@ -128,7 +130,7 @@ impl KeyReader {
     /// Whether the column with `index` in `names` is one of `--delete-if` that keeps a row without it.
     pub fn is_optional_column(&self, index: usize) -> bool {
         let rule_index = index.checked_sub(self.key_column_count + self.version_column_count);
-        rule_index.is_some_and(|index| !self.deletion_rules[index].matches_field(b"", false))
+        rule_index.is_some_and(|index| !self.deletion_rules[index].matches_field(b"", false, false))
     }
 
     /// Reads one row. `get_field` takes an index into `names`, and returns `None` if the row lacks
@@ -138,12 +140,18 @@ impl KeyReader {
         let get_field =
             |index| get_field(index).unwrap_or_else(|| self.default_fields[index][..].into());
         let first_rule_index = self.key_column_count + self.version_column_count;
-        let mut rules = self.deletion_rules.iter().zip(first_rule_index..);
-        let is_deleted = self.deletes_all_rows
-            || rules.any(|(rule, index)| {
-                rule.matches_field(trim_field(&get_field(index)), self.has_legacy_rules)
-            });
-        let mut row = RowKey { is_deleted, ..RowKey::default() };
+        let mut row = RowKey { is_deleted: self.deletes_all_rows, ..RowKey::default() };
+        for (rule, index) in self.deletion_rules.iter().zip(first_rule_index..) {
+            let field = get_field(index);
+            let text = trim_field(&field);
+            let matches_text =
+                |has_groups| rule.matches_field(text, has_groups, self.has_legacy_rules);
+            let is_match = matches_text(self.has_groups());
+            if self.is_ambiguous(text) && is_match != matches_text(true) {
+                row.error = Some((index, KeyError::AmbiguousZeros));
+            }
+            row.is_deleted |= is_match;
+        }
         if self.key_column_count > 0 {
             match self.hash_key(get_field, false) {
                 Ok((hash, has_zero_fraction)) => {
@@ -170,6 +178,18 @@ impl KeyReader {
         Some(IngestError::InvalidKey { position, column: self.names[index].clone(), cause })
     }
 
+    /// Whether a point separates groups of thousands.
+    #[inline]
+    fn has_groups(&self) -> bool {
+        self.decimal_separator == Some(DecimalSeparator::Comma)
+    }
+
+    /// Whether `text` is like `2.000`, and no option says what its point means.
+    #[inline]
+    fn is_ambiguous(&self, text: &[u8]) -> bool {
+        can_be_group(text) && self.decimal_separator.is_none() && !self.has_legacy_rules
+    }
+
     /// Also returns whether any field has a fraction that `removes_fractions` removes.
     #[inline]
     fn hash_key<'a>(
@@ -185,7 +205,10 @@ impl KeyReader {
                 return Err((index, KeyError::RoundedKey));
             }
             let text = trim_field(&field);
-            let integer = remove_zero_fraction(text);
+            if self.is_ambiguous(text) {
+                return Err((index, KeyError::AmbiguousZeros));
+            }
+            let integer = remove_zero_fraction(text, self.has_groups());
             has_zero_fraction |= integer.len() < text.len();
             let text = if removes_fractions { integer } else { text };
             is_empty &= is_null(text);
@@ -204,8 +227,12 @@ impl KeyReader {
     ) -> Result<RecordVersion, (usize, KeyError)> {
         let mut version = NO_VERSION;
         for (part_index, index) in (0..self.version_column_count).zip(self.key_column_count..) {
-            version[part_index] =
-                parse_version_field(&get_field(index)).ok_or((index, KeyError::InvalidVersion))?;
+            let field = get_field(index);
+            if self.is_ambiguous(trim_field(&field)) {
+                return Err((index, KeyError::AmbiguousZeros));
+            }
+            version[part_index] = parse_version_field(&field, self.has_groups())
+                .ok_or((index, KeyError::InvalidVersion))?;
         }
         if version == NO_VERSION {
             return Err((self.key_column_count, KeyError::EmptyVersion));
@@ -217,13 +244,14 @@ impl KeyReader {
 impl DeletionRule {
     /// Case is ignored, since formats differ in `true` and `True`.
     #[inline]
-    fn matches_field(&self, field: &[u8], has_legacy_rules: bool) -> bool {
+    fn matches_field(&self, field: &[u8], has_groups: bool, has_legacy_rules: bool) -> bool {
         let is_equal = |text: &String| match text.as_bytes() {
             [] => is_null(field),
             text if has_legacy_rules => trim_field(text).eq_ignore_ascii_case(field),
-            text => {
-                is_same_flag(remove_zero_fraction(trim_field(text)), remove_zero_fraction(field))
-            }
+            text => is_same_flag(
+                remove_zero_fraction(trim_field(text), has_groups),
+                remove_zero_fraction(field, has_groups),
+            ),
         };
         self.deleted_texts.iter().any(is_equal)
             || !self.kept_texts.is_empty() && !self.kept_texts.iter().any(is_equal)
@@ -240,8 +268,8 @@ fn is_same_flag(text: &[u8], field: &[u8]) -> bool {
 }
 
 /// NULL precedes every value. A timestamp counts nanoseconds. Without an offset it is in UTC, so that no option changes it.
-fn parse_version_field(field: &[u8]) -> Option<i128> {
-    let text = remove_zero_fraction(trim_field(field));
+fn parse_version_field(field: &[u8], has_groups: bool) -> Option<i128> {
+    let text = remove_zero_fraction(trim_field(field), has_groups);
     if is_null(text) {
         return Some(NO_VERSION[0]);
     }
@@ -278,8 +306,12 @@ fn trim_field(field: &[u8]) -> &[u8] {
 }
 
 /// Returns `703` for `703.000`, as which databases export an integer of a DECIMAL column.
+/// With `has_groups`, zeros that can be a group of thousands stay.
 #[inline]
-fn remove_zero_fraction(text: &[u8]) -> &[u8] {
+fn remove_zero_fraction(text: &[u8], has_groups: bool) -> &[u8] {
+    if has_groups && can_be_group(text) {
+        return text;
+    }
     let zero_count = text.iter().rev().take_while(|&&byte| byte == b'0').count();
     match &text[..text.len() - zero_count] {
         [b'-' | b'0'..=b'9', digits @ .., b'.']
@@ -289,6 +321,15 @@ fn remove_zero_fraction(text: &[u8]) -> &[u8] {
         }
         _ => text,
     }
+}
+
+/// Whether `text` can be a multiple of 1,000 with one point as its group separator.
+#[inline]
+fn can_be_group(text: &[u8]) -> bool {
+    text.strip_suffix(b".000").is_some_and(|integer| {
+        let digits = integer.strip_prefix(b"-").unwrap_or(integer);
+        matches!(digits, [b'1'..=b'9', rest @ ..] if rest.len() < 3 && rest.iter().all(u8::is_ascii_digit))
+    })
 }
 
 /// Whether `field` is like `1.23457E+11` or `202503010000000512.0`, which a float has rounded.

@@ -136,6 +136,12 @@ pub enum Refusal {
     DependentAssignment { load_number: u64, later_load_number: u64 },
     #[error("row {0} cannot be retracted, because it is not live")]
     RowNotLive(u64),
+    #[error(
+        "the input has files of load {load_number} ({name}), which was undone, so they may be wrong \
+         or belong to a corrected export. Remove them, or load them with vfq owner ingest and the \
+         same mapping"
+    )]
+    UndoneParts { load_number: u64, name: String },
 }
 
 impl Refusal {

@@ -227,6 +227,11 @@ pub enum KeyError {
     EmptyVersion,
     #[error("the version is neither an integer nor an ISO timestamp such as 2025-03-31T08:30:00Z")]
     InvalidVersion,
+    #[error(
+        "the value ends in .000, which can be a fraction or a group of thousands; pass \
+         --decimal-separator point if 2.000 is 2, or comma if it is 2000"
+    )]
+    AmbiguousZeros,
 }
 
 /// A reader can only return an I/O error, so it wraps any other in one.

@@ -48,8 +48,8 @@ pub struct ReadSettings {
     /// Whether the source has loads of an earlier release. Its job may then drop a date column, and
     /// store the written date of a time in UTC, so that its new rows agree with the stored ones.
     pub is_released_source: bool,
-    /// Whether a recovery repeats a load of format 4, so that paths and `--delete-if` must be read as
-    /// they were then.
+    /// Whether a recovery repeats a load of format 4, so that paths, keys, patient identifiers and
+    /// `--delete-if` must be read as they were then.
     pub has_legacy_rules: bool,
 }
 
@@ -143,6 +143,7 @@ impl<'a> RowReader<'a> {
         let create_reader = |(column, decoder): (MappedColumn, _)| {
             let parser = ValueParser::new(&column, options, zone.clone(), source.get_delimiter())
                 .with_zone_requirement(mapping.is_strict)
+                .with_placeholder_check(!mapping.keys.has_legacy_rules)
                 .with_key_secret(mapping.keys.secret, options.ignore_patient_case);
             (column.clone(), ColumnReader::new(column, decoder, parser))
         };
@@ -272,6 +273,7 @@ impl<'a> RowReader<'a> {
             let mut parser =
                 ValueParser::new(column, &self.options, self.options.find_time_zone()?, None)
                     .with_zone_requirement(self.mapping.is_strict)
+                    .with_placeholder_check(!self.mapping.keys.has_legacy_rules)
                     .with_key_secret(self.mapping.keys.secret, false);
             parser.infer_notation([text].into_iter());
             let field = Field::Text(text.into());

@@ -59,6 +59,8 @@ pub(crate) struct ValueParser {
     /// Whether a saved decimal separator is unusual for the delimiter, and no value has confirmed it.
     is_notation_doubtful: bool,
     patient_hasher: Option<PatientHasher>,
+    /// Whether a text that stands for a missing patient identifier is invalid.
+    checks_placeholders: bool,
 }
 
 impl ValueParser {
@@ -93,6 +95,7 @@ impl ValueParser {
                 _ => options.decimal_separator.map(Notation::from),
             },
             patient_hasher: None,
+            checks_placeholders: false,
             is_notation_doubtful: options.is_separator_saved
                 && attribute.value_type.numeric_scale().is_some()
                 && options
@@ -123,6 +126,11 @@ impl ValueParser {
     pub fn with_key_secret(self, secret: KeySecret, ignores_case: bool) -> Self {
         let is_key = self.value_type == ValueType::PatientKey;
         Self { patient_hasher: is_key.then(|| PatientHasher::new(secret, ignores_case)), ..self }
+    }
+
+    /// Makes a placeholder for a patient identifier invalid, if `is_checked`.
+    pub fn with_placeholder_check(self, is_checked: bool) -> Self {
+        Self { checks_placeholders: is_checked && self.value_type == ValueType::PatientKey, ..self }
     }
 
     /// Fails if the valid `field` is a patient identifier that the file also spells in another way.
@@ -300,7 +308,7 @@ impl ValueParser {
         }
         let result = self.parse_value(text, notation);
         if !is_null_marker(text.as_bytes()) {
-            if self.patient_hasher.is_some() && check_placeholder(text)? {
+            if self.checks_placeholders && check_placeholder(text)? {
                 return Ok((result?.0, Some(Conversion::PossiblePlaceholder)));
             }
             return result;

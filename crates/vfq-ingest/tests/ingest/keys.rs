@@ -257,7 +257,7 @@ fn integer_version_is_not_ordered_against_a_timestamp() {
 
 #[test]
 fn key_with_a_fraction_of_zeros_keeps_its_hash_and_has_an_alias() {
-    let batches = read_batches("id,age\n70.000,4\n70.010,5\n7.0.00,6\n700,7\n", KEY).unwrap();
+    let batches = read_batches("id,age\n70.0000,4\n70.010,5\n7.0.00,6\n700,7\n", KEY).unwrap();
     assert_ne!(batches[0].keys[0], hash_text("70"));
     assert_eq!(batches[0].key_aliases, [(batches[0].keys[0], hash_text("70"))]);
 }
@@ -278,4 +278,33 @@ fn boolean_word_matches_every_spelling_except_in_a_legacy_recovery() {
     let settings = ReadSettings { has_legacy_rules: true, ..settings };
     let mut reader = RowReader::from_stream(input.as_bytes(), &settings).unwrap();
     assert_eq!(reader.next().unwrap().unwrap().positions.len(), 7);
+}
+
+#[test]
+fn three_zeros_that_can_be_a_group_require_the_decimal_separator() {
+    let flags = format!("{KEY} --version-column v --delete-if code=2");
+    let read_row = |row: &str, separator: &str| {
+        read_batches(format!("id;v;code;age\n{row};4\n"), &format!("{flags} {separator}"))
+            .map(|mut batches| batches.remove(0))
+    };
+    for row in ["2.000;1;1", "-999.000;1;1", "2;2.000;1", "2;1;2.000"] {
+        assert!(read_row(row, "").unwrap_err().contains("--decimal-separator point"), "{row}");
+    }
+    for row in ["0.000;1;1", "1000.000;1;1", "2.00;1;3.000"] {
+        assert_eq!(read_row(row, "").unwrap().key_aliases.len(), 1, "{row}");
+    }
+    let decimal = read_row("2.000;1.000;2.000", "--decimal-separator point").unwrap();
+    assert_eq!((decimal.key_aliases[0].1, decimal.is_deleted), (hash_text("2"), vec![true]));
+    let grouped = read_row("2.000;1;2.000", "--decimal-separator comma").unwrap();
+    assert!(grouped.key_aliases.is_empty() && !grouped.is_deleted.contains(&true));
+    assert!(read_row("2;1.000;1", "--decimal-separator comma").unwrap_err().contains("version"));
+
+    let settings = ReadSettings { has_legacy_rules: true, ..create_settings(&parse_options(KEY)) };
+    assert!(
+        RowReader::from_stream(&b"id,age\n2.000,4\n"[..], &settings)
+            .unwrap()
+            .next()
+            .unwrap()
+            .is_ok()
+    );
 }

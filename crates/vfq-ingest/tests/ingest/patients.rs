@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use parquet::data_type::{ByteArray, DoubleType, FixedLenByteArrayType, Int64Type};
+use vfq_ingest::{ReadSettings, RowReader};
 use vfq_store::PatientSpelling;
 
 use crate::parquet::convert_value;
@@ -105,6 +106,17 @@ fn placeholder_needs_a_declaration() {
         assert_eq!(load_with(format!("--null patient_id={text}")), "");
         assert_ne!(load_with(format!("--value patient_id={text}={text}")), "");
     }
+    assert!(load_key("https://example.org/fhir/Patient/unknown").is_err());
+    assert!(load_key("q1Zt9KpW3xV0mB7cR2yH5nD8sF4gJ6aL/eT+oXu/Unk=").is_ok());
     let (_, notices) = load(b"patient_id\n99999\n7\n", &parse_options(FLAGS)).unwrap();
     assert!(notices.concat().ends_with("see --null: 1"), "{notices:?}");
+}
+
+#[test]
+fn legacy_recovery_accepts_a_placeholder() {
+    let settings =
+        ReadSettings { has_legacy_rules: true, ..create_settings(&parse_options(FLAGS)) };
+    let mut reader =
+        RowReader::from_stream(&b"patient_id,sex\nUNKNOWN,F\n"[..], &settings).unwrap();
+    assert_eq!(reader.next().unwrap().unwrap().records.rows.row_count, 1);
 }

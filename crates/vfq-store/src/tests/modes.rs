@@ -284,3 +284,65 @@ fn parts_of_a_load_outlive_a_rewrite_and_do_not_affect_a_legacy_recovery() {
     site.legacy_change_count = u64::MAX;
     assert!(matches!(commit_parts(&site, 1..4), LoadOutcome::Stored(..)));
 }
+
+#[test]
+fn tombstone_of_a_written_key_counts_only_while_it_rejects_the_record() {
+    let declare_versioned =
+        |mode, as_of_us| Declaration { is_versioned: true, ..declare(mode, true, as_of_us) };
+    let build_record = |is_written: bool, version: i64| LoadBatch {
+        versions: vec![[VersionKind::Integer.encode_part(version.into()).unwrap(), i128::MIN]],
+        key_aliases: vec![(100, 0)],
+        ..build_keyed(&build_rows(0..1, version), if is_written { 100 } else { 0 })
+    };
+    for has_normalized_row in [false, true] {
+        let mut site = Site::new();
+        let deletion = LoadBatch { key_aliases: Vec::new(), ..build_record(true, 5) };
+        site.store_batch(&declare_versioned(Delete, 1), &deletion);
+        if has_normalized_row {
+            site.store_batch(&declare_versioned(Upsert, 2), &build_record(false, 1));
+        }
+        site.store_batch(&declare_versioned(Upsert, 3), &build_record(true, 4));
+        assert_eq!(site.list_rows(), build_rows(0..has_normalized_row.into(), 4));
+        for (is_written, version) in [(true, 6), (false, 7)] {
+            site.store_batch(
+                &declare_versioned(Upsert, version),
+                &build_record(is_written, version),
+            );
+            assert_eq!(site.list_rows(), build_rows(0..1, version));
+        }
+    }
+}
+
+#[test]
+fn watcher_never_loads_an_export_without_its_undone_parts() {
+    let commit_parts = |site: &Site, numbers: &[i64]| {
+        let batch = build_keyless(&build_rows(numbers.iter().copied(), 40));
+        let parts = numbers.iter().enumerate().map(|(file_index, number)| {
+            let id = LoadId::from_label(&number.to_string());
+            InputPart { file_index, id, load_ids: vec![id] }
+        });
+        let request =
+            CommitRequest { parts: parts.collect(), skips_undone: true, ..build_request(&batch) };
+        site.commit(
+            &Declaration { mode: Some(Append), ..Declaration::default() },
+            &[batch],
+            &request,
+        )
+    };
+    let site = Site::new();
+    commit_parts(&site, &[0]).unwrap();
+    commit_parts(&site, &[1, 2]).unwrap();
+    site.undo(2, false).unwrap();
+    assert!(
+        matches!(commit_parts(&site, &[0, 1, 2]), Ok(LoadOutcome::StoredParts(loads)) if loads.len() == 2)
+    );
+    for numbers in [&[1][..], &[0, 1], &[1, 2, 3]] {
+        let message = commit_parts(&site, numbers).unwrap_err().to_string();
+        assert!(message.contains("has files of load 2"), "{numbers:?}: {message}");
+    }
+    assert!(
+        matches!(commit_parts(&site, &[0, 1, 3]), Ok(LoadOutcome::StoredParts(loads)) if loads.len() == 1)
+    );
+    assert!(matches!(commit_parts(&site, &[1, 3]), Ok(LoadOutcome::Stored(..))));
+    assert_eq!(site.list_rows().len(), 3);
+}

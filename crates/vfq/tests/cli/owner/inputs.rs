@@ -73,7 +73,7 @@ fn change_feed_matches_decimal_keys_and_is_not_advised_to_store_both_images() {
     let clinic = Clinic::start();
     let flags = "--mode upsert --id-column id --version-column version";
     let format_feed = |rows| format!("id,version,dispense_amount\n{rows}");
-    clinic.assert_load(flags, &format_feed("7,1,10\n8.000,1,20\n"), "loaded 2 rows");
+    clinic.assert_load(flags, &format_feed("7,1,10\n8.00,1,20\n"), "loaded 2 rows");
     clinic.assert_load(flags, &format_feed("7.0000,2.00,11\n8,2,21\n"), "2 retracted");
     let output = clinic.ingest_text(flags, &format_feed("7,3,11\n7,3,12\n"));
     output.assert_failure(2, "omit the before images");
