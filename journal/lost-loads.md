@@ -31,6 +31,11 @@ The extended model test found what the first version missed. A lost load and its
 load that names a lost row is now marked too. A repeated keyed append with a range was taken for a load of an earlier release. An assignment
 that a reload had made unnecessary could not be repeated.
 
+A second tester showed that a reset must also keep which loads have [the earlier rules](opt-outs-and-spellings.md#opt-outs). The count was only
+in the roots, and the first root after a reset has no predecessor. The owner now copies it from the voided root into `rows` before it adopts the
+reset, and renumbers it with the loads. Reading it from the voided root alone fails once a load is given up. A flag in each load would change
+every load's record. `reset_keeps_the_rules_of_the_remaining_loads` tests it.
+
 ## What a reset accepts
 
 The steward's reset is the acceptance of lost *appended* rows, which `status` has named. Lost deletions also need `accept-backup`.

@@ -20,7 +20,16 @@ A list of `42ba8e10` has no entries. Its retracted rows tell its patients, and a
 **A wrong guess:** that new rules affect only new loads. A recovery repeats old loads, and must arrive at the logged root, including a patient
 whom an old `replace` had restored. `rows` cannot say which loads are old, since it is what was lost. So the root records the change count
 at which the new rules began. An operator may also load a fresh export into an empty directory, so a load that disregards an opt-out for
-that reason is published only if the logged root verifies it. A reset forgets the count.
+that reason is published only if the logged root verifies it. A reset [renumbers the count](lost-loads.md#decision).
+
+A second tester of owners broke three repetitions. The tests are in `vfq-store/src/tests/patients.rs`, and for the last in
+`vfq/tests/cli/owner/modes.rs` and `upgrade/format_4.rs`.
+
+| Symptom | Cause | Fix | Rejected |
+| --- | --- | --- | --- |
+| Loading every file again after a reset deleted the rows of a patient whose opt-out was lifted | A known list applied again whenever it would change anything | A guard refuses a known list, or lift, that a later one has reversed | As a plain duplicate, a patient's second opt-out in an equal file would be ignored |
+| A recovery omitted rows that the original loads had stored | A repeated old list got entries, also for patients without rows | It gets none, like the original | |
+| An old `delete` whose list has the mapping's version column was neither a duplicate nor repeatable | The version became part of its identity and tombstones | The command ignores that column under the old rules, or if a load has the identity without it. That costs one more hash of the list | Telling operators to edit the mapping, which they cannot know to do for a duplicate |
 
 ## Spellings
 

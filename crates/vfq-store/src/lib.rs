@@ -29,7 +29,7 @@ pub use declaration::{
 };
 pub use engine::{
     CommittedRows, LoadInput, StoreHost, assign_loads, clear_rows, commit_changes, commit_load,
-    erase_unpinned_rows, undo_load,
+    compute_identity, erase_unpinned_rows, undo_load,
 };
 pub use error::{RowLoss, StoreError};
 pub use format::patient_spelling::PatientSpelling;

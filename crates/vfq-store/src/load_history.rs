@@ -62,11 +62,11 @@ pub struct LoadDigest {
 
 impl LoadHistory {
     /// Returns the history of a root with `loads` and `attribute_count`. If it omits confirmed
-    /// loads, `target` has those too, and `first_rows` are those of the omitted attributes. `base`
-    /// is the previous root.
+    /// loads, `target` has those too, and `first_rows` are those of the omitted attributes.
+    /// `legacy_change_count` is that of the previous root, which can have had more loads.
     pub fn new(
         rows: &StoredRows,
-        base: Option<&OwnerRoot>,
+        legacy_change_count: u64,
         loads: LoadDigest,
         attribute_count: u32,
         target: Option<LoadDigest>,
@@ -77,7 +77,7 @@ impl LoadHistory {
         let end = target.unwrap_or(loads).position;
         let depends_on_rules = rows.loads.iter().any(|load| load.get_declaration().is_some());
         let legacy_change_count =
-            depends_on_rules.then(|| base.map_or(0, Self::get_legacy_change_count));
+            depends_on_rules.then(|| legacy_change_count.min(end.count_changes()));
         Self {
             rowless_count: loads.position.rowless_count,
             rowless_digest: loads.rowless_digest,

@@ -41,6 +41,8 @@ pub struct LoadIndex {
     pub reset_count: Option<u32>,
     /// The latest epoch in which the log had a `reset_count` above 0.
     pub reset_epoch_number: u32,
+    /// The content of the last [`RowRecord::LegacyRulesEnd`].
+    pub legacy_change_count: u64,
     pub attributes: BTreeMap<AttributeId, HeldAttribute>,
     /// The records of patient spellings, in the order of the file.
     pub spelling_extents: Vec<Extent>,
@@ -160,6 +162,7 @@ impl LoadIndex {
             RowRecord::Parts { load_id, part_ids } => {
                 Arc::make_mut(&mut self.part_ids).insert(*load_id, part_ids.clone());
             }
+            &RowRecord::LegacyRulesEnd { change_count } => self.legacy_change_count = change_count,
             _ => unreachable!("only `into_load` reads the records of earlier releases"),
         }
         self.file_length = extent.byte_range().end;

@@ -132,6 +132,11 @@ pub enum Violation {
          confirm this load, or pass --allow-similar-patients"
     )]
     PatientForm { record_index: u64, patient_count: u64 },
+    #[error(
+        "this list is already loaded, and a later list has reversed it for {patient_count} patients. \
+         Confirm this load only if they have changed their decision again"
+    )]
+    ReversedList { patient_count: u64 },
     /// No confirmation overrides this one.
     #[error(transparent)]
     QuotaExceeded(Box<Rejection>),

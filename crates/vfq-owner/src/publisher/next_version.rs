@@ -107,9 +107,11 @@ pub fn create_version(
         let omitted = state.record().attributes.iter().skip(attribute_count as usize);
         let first_rows = omitted.map_while(|announced| store.find_first_row(announced.attribute));
         let (rows, loads) = (store.create_snapshot(), store.build_load_digest(position, &row_log));
+        let legacy_change_count = (base.root.as_ref())
+            .map_or(store.get_legacy_change_count(), LoadHistory::get_legacy_change_count);
         Ok::<_, OwnerError>(LoadHistory::new(
             &rows,
-            base.root.as_ref(),
+            legacy_change_count,
             loads,
             attribute_count,
             target,

@@ -44,6 +44,7 @@ impl Publisher {
             voided: voided.map(|(reset_count, root)| VoidedRoot {
                 reset_count,
                 loads: LoadDigest::from_root(&root.body),
+                legacy_change_count: LoadHistory::get_legacy_change_count(&root.body),
             }),
         };
         // A head is the logged root or its successor, and has the stored retractions.

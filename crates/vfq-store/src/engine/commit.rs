@@ -153,8 +153,11 @@ fn commit_patient_deletion(
     }
     let id = compute_identity(&input.declaration, request);
     let opt_outs = history.read_opt_outs(host.get_patient_attribute(), None)?;
-    let (keys, rows, mut plan) = plan_patient_deletion(host, history, input, &opt_outs)?;
-    if let Some((index, false)) = history.stored.loads.find_identity(id)
+    let known_list = history.stored.loads.find_identity(id);
+    let known_index = known_list.and_then(|(index, is_undone)| (!is_undone).then_some(index));
+    let (keys, rows, mut plan) =
+        plan_patient_deletion(host, history, input, &opt_outs, known_index)?;
+    if let Some(index) = known_index
         && plan.retracted_count + plan.opt_out_count + plan.lifted_count == 0
     {
         return Ok(LoadOutcome::Duplicate(history.describe_load(index)));

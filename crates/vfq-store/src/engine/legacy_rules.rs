@@ -2,6 +2,7 @@
 //!
 //! An opt-out then held against no later load or undo, and the last load won every tie of versions.
 //! A key kept its fraction of zeros, and an append stored the files of earlier loads again.
+//! A patient list stored no entries, so it holds only for the patients whose rows it has retracted.
 
 use super::StoreHost;
 use super::history::History;

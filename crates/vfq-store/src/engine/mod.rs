@@ -40,6 +40,7 @@ pub use self::commit::{commit_changes, commit_load};
 pub use self::erasure::erase_unpinned_rows;
 pub use self::input::LoadInput;
 pub use self::retained_rows::CommittedRows;
+pub use self::rules::compute_identity;
 pub use self::undo::{clear_rows, undo_load};
 use crate::error::StoreError;
 use crate::position::Position;

@@ -18,6 +18,7 @@ use crate::format::{DeclaredLoad, LoadKind, Source};
 use crate::load::LoadId;
 use crate::refusal::Refusal;
 
+/// Returns the identity of the load that stores `request.input_id` as `declaration` states.
 pub fn compute_identity(declaration: &Declaration, request: &CommitRequest) -> LoadId {
     let Declaration { source, mode, key_columns, range, as_of_us, .. } = declaration;
     let key_options = (key_columns, declaration.has_multirow_keys, declaration.is_versioned);

@@ -78,6 +78,11 @@ pub enum RowRecord<'a> {
         load_id: LoadId,
         part_ids: Vec<LoadId>,
     },
+    /// The loads that start before `change_count` have the rules of format 4. This carries the count
+    /// from a root that a reset has voided to the next root.
+    LegacyRulesEnd {
+        change_count: u64,
+    },
 }
 
 /// An attribute that the log has shown the owner to hold.

@@ -38,6 +38,8 @@ pub struct VoidedRoot {
     pub reset_count: u32,
     /// The loads that were confirmed.
     pub loads: LoadDigest,
+    /// See [`crate::LoadHistory::get_legacy_change_count`].
+    pub legacy_change_count: u64,
 }
 
 /// The state of the comparison.
@@ -114,6 +116,13 @@ impl RowStore {
         self.log.passed_reset_count = Some(reset_count);
         self.log.is_unverified_backup = predates_reset && resets.logged.is_some();
         let adopts_reset = resets.logged.is_none() && stored_count.unwrap_or(0) < reset_count;
+        if let Some(VoidedRoot { legacy_change_count: change_count, .. }) = self.find_voided_root()
+            && adopts_reset
+            && change_count != self.index.legacy_change_count
+        {
+            self.abort_load();
+            self.write_durably(&RowRecord::LegacyRulesEnd { change_count })?;
+        }
         if adopts_reset || is_accepted && predates_reset {
             self.discard_loads(self.index.unverified_replacements.iter().copied().collect())?;
             if is_accepted || self.has_gaps() {
@@ -124,6 +133,11 @@ impl RowStore {
             self.record_reset_count()?;
         }
         Ok(true)
+    }
+
+    /// Returns the `legacy_change_count` of the last voided root, for the renumbered loads.
+    pub fn get_legacy_change_count(&self) -> u64 {
+        self.index.legacy_change_count
     }
 
     /// Lets the reset publish the rows that [`RowLoss::Outdated`] withholds.
@@ -143,22 +157,23 @@ impl RowStore {
         damaged.chain(self.index.loads.iter().map(AsRef::as_ref))
     }
 
-    /// Returns the loads of the root that the last reset has voided, until the file adopts a reset.
-    fn find_voided_loads(&self) -> Option<LoadDigest> {
+    /// Returns the root that the last reset has voided, until the file adopts a reset.
+    fn find_voided_root(&self) -> Option<VoidedRoot> {
         let voided = self.log.resets.filter(|resets| resets.logged.is_none())?.voided?;
-        (self.index.reset_count.unwrap_or(0) <= voided.reset_count).then_some(voided.loads)
+        (self.index.reset_count.unwrap_or(0) <= voided.reset_count).then_some(voided)
     }
 
     /// Returns whether a checkpoint is known to have included a load that ends at `end`.
     pub(super) fn is_committed(&self, end: Position) -> bool {
         end.count_changes() <= self.index.confirmed_change_count
-            || self.find_voided_loads().is_some_and(|voided| voided.position.covers(end))
+            || self.find_voided_root().is_some_and(|voided| voided.loads.position.covers(end))
     }
 
     /// Returns whether the file records each committed retraction and rowless load, and has each
     /// list of patients. A replacement counts only once a root has verified it.
     fn has_committed_deletions(&self) -> bool {
-        let (index, voided) = (&self.index, self.find_voided_loads().unwrap_or_default());
+        let index = &self.index;
+        let voided = self.find_voided_root().map(|root| root.loads).unwrap_or_default();
         let loads = self.list_recorded_loads().filter(|load| {
             let fills_gap = index.unverified_replacements.contains(&load.get_change_index());
             let is_unverified =

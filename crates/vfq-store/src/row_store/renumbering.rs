@@ -244,7 +244,7 @@ impl RowStore {
             erased_rows: Vec::new(),
             originals: HashMap::new(),
         };
-        copier.file.reset_count = reset_count;
+        (copier.file.reset_count, copier.file.legacy_change_count) = (reset_count, 0);
 
         let (mut position, mut retracted_rows) = (Position::default(), HashSet::new());
         let (mut references, mut repetitions) = (HashMap::new(), HashMap::new());
@@ -314,6 +314,9 @@ impl RowStore {
             added_rows.insert(reference, first_row as u32..position.appended_count as u32);
             if entry.end.count_changes() <= self.index.confirmed_change_count {
                 confirmed_change_count = position.count_changes();
+            }
+            if entry.get_change_index() < self.index.legacy_change_count {
+                copier.file.legacy_change_count = position.count_changes();
             }
             copier.file.write_load(load)?;
         }

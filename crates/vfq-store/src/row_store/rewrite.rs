@@ -25,6 +25,8 @@ pub struct RewrittenFile {
     /// The fields that each load record repeats.
     secret_fingerprint: u64,
     pub(super) reset_count: Option<u32>,
+    /// See [`RowRecord::LegacyRulesEnd`].
+    pub(super) legacy_change_count: u64,
 }
 
 struct TemporaryPath {
@@ -107,6 +109,7 @@ impl RowStore {
             index: LoadIndex::default(),
             secret_fingerprint: self.hasher.fingerprint(),
             reset_count: self.index.reset_count,
+            legacy_change_count: self.index.legacy_change_count,
         };
         self.copy_spellings(&mut file)?;
         self.copy_part_ids(&mut file)?;
@@ -142,6 +145,11 @@ impl RowStore {
             .for_each(|row_index| *row_index = map_row(*row_index));
         let attributes = attributes.into_iter().map(|(id, held)| (id, Some(held)));
         file.write_record(&RowRecord::Attributes(attributes.collect()))?;
+        if file.legacy_change_count > 0 {
+            file.write_record(&RowRecord::LegacyRulesEnd {
+                change_count: file.legacy_change_count,
+            })?;
+        }
         if let Some(reset_count) = file.reset_count {
             let epoch_number = self.index.reset_epoch_number;
             file.write_record(&RowRecord::ResetCount { reset_count, epoch_number })?;

@@ -158,7 +158,8 @@ impl Site {
 
     /// Applies a reset of the log as the publisher does, and publishes unless it returns a loss.
     pub fn reset_log(&mut self) -> Option<RowLoss> {
-        let voided = Some(VoidedRoot { reset_count: self.reset_count, loads: self.logged });
+        let Self { reset_count, logged: loads, legacy_change_count, .. } = *self;
+        let voided = Some(VoidedRoot { reset_count, loads, legacy_change_count });
         let mut resets =
             LoggedResets { reset_count: self.reset_count + 1, voided, ..LoggedResets::default() };
         let store = self.store.get_mut();
@@ -170,6 +171,7 @@ impl Site {
         }
         (resets.logged, resets.purged_count) = (Some(store.get_position()), u64::MAX);
         assert!(store.reconcile_resets(&resets).unwrap());
+        self.legacy_change_count = store.get_legacy_change_count();
         self.reset_count += 1;
         self.publish();
         None

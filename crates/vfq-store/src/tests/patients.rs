@@ -2,7 +2,7 @@
 
 use super::harness::*;
 use crate::LoadMode::{Append, Delete, Replace, Upsert};
-use crate::format::{DeclaredLoad, LoadKind};
+use crate::format::{DeclaredLoad, LoadKind, LoadRecord};
 use crate::testing::Row;
 use crate::*;
 
@@ -178,6 +178,69 @@ fn recovery_repeats_earlier_loads_by_their_own_rules() {
         assert!(matches!(site.load(declaration, batch), Ok(LoadOutcome::Stored(..))));
     }
     assert_eq!((site.restart(), list_patients(&site)), (None, vec![2, 7]));
+}
+
+#[test]
+fn list_that_a_later_one_has_reversed_needs_a_confirmation() {
+    let (mut site, list) = (Site::new(), build_list(&[1, 2]));
+    let (opt_out, lift) = (declare_list(Delete), declare_list(Upsert));
+    let assert_refused = |site: &Site, declaration, list: &LoadBatch| {
+        let Ok(LoadOutcome::Refused(plan)) = site.load(declaration, list) else { panic!("stored") };
+        assert_eq!(plan.violations, [Violation::ReversedList { patient_count: 1 }]);
+    };
+    site.store_batch(&opt_out, &list);
+    site.store_batch(&lift, &build_list(&[1]));
+    store_patients(&mut site, &declare(Append, false, 1), &[1, 2, 3]);
+    assert_eq!(site.reset_log(), None);
+    assert_refused(&site, &opt_out, &list);
+    assert!(matches!(site.load(&lift, &build_list(&[1])), Ok(LoadOutcome::Duplicate(_))));
+    assert_eq!(list_patients(&site), [1, 3]);
+
+    site.store_batch(&opt_out, &list);
+    assert_refused(&site, &lift, &build_list(&[1]));
+    assert!(matches!(site.load(&opt_out, &list), Ok(LoadOutcome::Duplicate(_))));
+    assert_eq!(list_patients(&site), [3]);
+}
+
+#[test]
+fn repeated_earlier_list_holds_only_for_the_patients_of_its_rows() {
+    let mut site = Site::new();
+    site.legacy_change_count = 3;
+    store_patients(&mut site, &declare(Append, false, 1), &[1, 2]);
+    site.store_batch(&declare_list(Delete), &build_list(&[8]));
+    assert_eq!(site.store_batch(&declare_list(Delete), &build_list(&[1, 9])).opt_out_count, 1);
+    store_patients(&mut site, &declare(Append, false, 2), &[1, 8, 9]);
+    assert_eq!(list_patients(&site), [2, 8, 9]);
+    // The upgrade's repetition of the list applies it to the other patients.
+    let outcome = site.load(&declare_list(Delete), &build_list(&[1, 9]));
+    assert!(matches!(outcome, Ok(LoadOutcome::Stored(..))));
+    assert_eq!(list_patients(&site), [2, 8]);
+}
+
+#[test]
+fn reset_keeps_the_rules_of_the_remaining_loads() {
+    for loses_load in [false, true] {
+        let mut site = Site::new();
+        site.legacy_change_count = 8;
+        let store_and_locate = |site: &mut Site, as_of_us, patients: &[i64]| {
+            store_patients(site, &declare(Append, false, as_of_us), patients);
+            let stored = site.get_snapshot();
+            let extent = stored.loads.last().unwrap().extent;
+            let load = LoadRecord::read(&stored.file.open().unwrap(), extent).unwrap();
+            load.blocks[0].columns[0].1.byte_range().end as usize - 1
+        };
+        let offset = store_and_locate(&mut site, 1, &[5, 6, 7]);
+        store_and_locate(&mut site, 2, &[1, 2]);
+        site.store_batch(&declare_list(Delete), &build_list(&[1]));
+        store_and_locate(&mut site, 3, &[1, 3]);
+        store_and_locate(&mut site, 4, &[1, 4]);
+        assert!(!loses_load || site.flip_bit(offset).is_some());
+        assert_eq!(site.reset_log(), None);
+        erase_retractions(&site, u64::MAX).unwrap();
+        assert_eq!(site.restart(), None);
+        let expected = if loses_load { 5 } else { 8 };
+        assert_eq!(site.store.lock().get_legacy_change_count(), expected);
+    }
 }
 
 /// The key of an identifier, the key of its bare form, and its case. A plain number has the case 0.

@@ -172,3 +172,23 @@ fn load_beyond_the_burst_of_retractions_is_stored_and_says_that_it_waits() {
     clinic.assert_output("status", "1 committed, 1 unpublished");
     clinic.assert_totals(1, 9);
 }
+
+#[test]
+fn delete_that_ignored_its_versions_stays_a_duplicate() {
+    let clinic = Clinic::start();
+    let mapping = clinic.0.get_path("mapping.toml");
+    let flags = format!("--mode upsert --id-column id --version-column v --save-mapping {mapping}");
+    clinic.assert_load(&flags, "id,v,age\nA,1,30\nB,1,40\n", "loaded 2 rows");
+    // Releases of format 4 read the list as if the mapping had no version column.
+    let versioned_mapping = std::fs::read_to_string(&mapping).unwrap();
+    let lines = versioned_mapping.lines().filter(|line| !line.starts_with("version_columns"));
+    std::fs::write(&mapping, Vec::from_iter(lines).join("\n")).unwrap();
+    let (delete, list) = (format!("--mapping {mapping} --mode delete --as-of"), "id,v\nA,2\n");
+    clinic.assert_load(&format!("{delete} 2026-02-01"), list, "1 retracted");
+
+    std::fs::write(&mapping, versioned_mapping).unwrap();
+    let upsert = format!("--mapping {mapping} --as-of 2026-02-02");
+    clinic.assert_load(&upsert, "id,v,age\nA,2,31\n", "loaded 1 rows");
+    clinic.assert_load(&format!("{delete} 2026-02-01"), list, "already loaded");
+    clinic.assert_load(&format!("{delete} 2026-02-03"), "id,v\nA,1\nB,1\n", "1 retracted");
+}

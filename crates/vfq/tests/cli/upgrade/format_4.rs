@@ -73,10 +73,19 @@ fn network_of_format_4_opens_whole_and_keeps_one_history() {
         wait_until("the damaged owner runs", || {
             fs::exists(cluster.get_path("data/damaged/control.sock")).unwrap()
         });
+        // By the rules of the missing load, a `delete` does not read its mapping's version column.
+        let mapping = "mode = 'upsert'\nid_columns = ['id']\nversion_columns = ['updated']\n";
+        fs::write(cluster.get_path("mapping.toml"), mapping).unwrap();
+        fs::write(cluster.get_path("list.csv"), "id,updated\n1,no version\n").unwrap();
+        let dry_run = cluster.run_command(
+            "owner ingest --config DIR/damaged.toml --mapping DIR/mapping.toml --source visits \
+             --mode delete --as-of 2026-05-01 --dry-run DIR/list.csv",
+        );
         let load = "--source visits --id-column id DIR/second.csv";
         cluster
             .run_command(&format!("owner ingest --config DIR/damaged.toml {load}"))
             .assert_success();
+        dry_run.assert_success();
     });
 
     let sql = "SELECT owner_id, diagnosis_code, COUNT(*), SUM(weight) FROM records \

@@ -17,8 +17,10 @@ use vfq_ingest::{
     FileVersion, IngestError, IngestOptions, InputError, InputIds, KeySecret, LoadInput, LoadMode,
     LoadReport, Part, ReadSettings, describe_parts,
 };
-use vfq_owner::{ControlClient, OwnerError, read_fingerprint_key};
-use vfq_store::{CommitRequest, Declaration, InputPart, LoadId, LoadOutcome, LoadSummary};
+use vfq_owner::{ControlClient, LoadSchema, OwnerError, read_fingerprint_key};
+use vfq_store::{
+    CommitRequest, Declaration, InputPart, LoadId, LoadOutcome, LoadSummary, compute_identity,
+};
 
 use self::report::{Reporter, describe_duplicate, describe_skipped_parts, describe_stored_load};
 use self::stream::{SentLoad, send_input};
@@ -85,7 +87,7 @@ impl Arguments {
             is_patient_list: options.by_patient,
         };
         options.as_of = options.find_as_of(&self.data_files).map_err(Failure::usage)?;
-        let mut declaration = options.declare_load().map_err(Failure::usage)?;
+        let declaration = options.declare_load().map_err(Failure::usage)?;
         let key_secret = read_fingerprint_key(&self.publish.config.read()?).map(KeySecret)?;
         // No connection is open while a pipe is read, since its writer can take hours.
         let input = LoadInput::open(&self.data_files, self.file_pattern.as_ref())
@@ -96,14 +98,12 @@ impl Arguments {
             reporter.report_input_error(InputError::new(&name, error)).report();
             std::process::exit(FailureKind::Usage as i32);
         });
-        if options.has_optional_versions && input.lacks_versions(&options, key_secret) {
-            options.version_columns.clear();
-            declaration = options.declare_load().map_err(Failure::usage)?;
-        }
-        declaration.name = input.absolute_name.clone();
+        let declaration = Declaration { name: input.absolute_name.clone(), ..declaration };
         let input = input.into();
         let load = Load { arguments: self, input, options, declaration, key_secret, reporter };
         let operation = self.publish.control_owner(async |client| {
+            let unversioned_load = load.find_unversioned_load(client).await?;
+            let load = unversioned_load.as_ref().unwrap_or(&load);
             let mut stored_parts = StoredParts::new();
             loop {
                 match load.run_attempt(client, &mut stored_parts).await {
@@ -136,6 +136,49 @@ impl Arguments {
 }
 
 impl Load<'_> {
+    /// Returns this `delete` without its optional versions, if its files have none, or it repeats a
+    /// load that ignored them. Releases of format 4 always did.
+    async fn find_unversioned_load(
+        &self,
+        client: &mut ControlClient,
+    ) -> CommandResult<Option<Self>> {
+        if !self.options.has_optional_versions {
+            return Ok(None);
+        }
+        let load = Self {
+            input: self.input.clone(),
+            options: IngestOptions { version_columns: Vec::new(), ..self.options.clone() },
+            declaration: Declaration { is_versioned: false, ..self.declaration.clone() },
+            ..*self
+        };
+        let is_unversioned = self.input.lacks_versions(&self.options, self.key_secret)
+            || load.is_stored(client).await?
+            || load.begin_load(client).await?.has_legacy_rules;
+        Ok(is_unversioned.then_some(load))
+    }
+
+    /// Returns whether an active load has the identity of this one.
+    async fn is_stored(&self, client: &mut ControlClient) -> CommandResult<bool> {
+        let input = self.input.clone();
+        let id = match &self.arguments.load_id {
+            Some(label) => LoadId::from_label(label),
+            None => (tokio::task::spawn_blocking(move || input.compute_content_id()).await?)
+                .map_err(|error| self.reporter.report_input_error(error))?,
+        };
+        let request = CommitRequest {
+            mapping_digest: self.options.compute_digest(),
+            ..CommitRequest::new(id.apply_key(&self.key_secret.0))
+        };
+        let loads = client.list_loads().await.map_err(classify_error)?;
+        Ok(self.find_load(&loads, compute_identity(&self.declaration, &request)).is_some())
+    }
+
+    /// Begins the load, and aborts any that `client` has begun before.
+    async fn begin_load(&self, client: &mut ControlClient) -> CommandResult<LoadSchema> {
+        (client.begin_load(self.declaration.clone()).await)
+            .map_err(|error| self.reporter.report_owner_error(&self.input, None, error))
+    }
+
     /// Loads the files that are not in `stored_parts`. If the owner holds some of them, it adds those
     /// and stores nothing, so that a load has only new files and can be undone by itself.
     async fn run_attempt(
@@ -144,8 +187,7 @@ impl Load<'_> {
         stored_parts: &mut StoredParts,
     ) -> CommandResult<ControlFlow<()>> {
         let Self { arguments, input, reporter, .. } = self;
-        let schema = (client.begin_load(self.declaration.clone()).await)
-            .map_err(|error| reporter.report_owner_error(input, None, error))?;
+        let schema = self.begin_load(client).await?;
         let settings = ReadSettings {
             attributes: schema.attributes,
             options: self.options.clone(),
@@ -302,7 +344,7 @@ impl Load<'_> {
         describe_duplicate(label.as_ref().unwrap_or(&self.input.name), load)
     }
 
-    /// Returns the append of the input with `id`, unless it is undone.
+    /// Returns the load with the identity `id`, with or without its key, unless it is undone.
     fn find_load<'a>(&self, loads: &'a [LoadSummary], id: LoadId) -> Option<&'a LoadSummary> {
         let ids = [id, id.apply_key(&self.key_secret.0)];
         loads.iter().rfind(|load| ids.contains(&load.stored.id) && !load.is_undone)
