@@ -39,3 +39,38 @@ impl ProvingBudget {
         result.inspect_err(|error| tracing::debug!(%error, "withheld a result")).is_ok()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use vfq_certificate::ResultSize;
+    use vfq_core::base_schema::{DISPENSE_AMOUNT, build_base_schema};
+    use vfq_core::ids::OwnerId;
+    use vfq_core::predicate::Predicate;
+    use vfq_core::row_scan::RowScan;
+    use vfq_replica::testing::TestRegistry;
+
+    use super::*;
+
+    #[test]
+    fn one_analyst_leaves_a_share_to_another_and_gets_a_new_one_each_period() {
+        let (root, _) = TestRegistry::new(1).build_root(OwnerId(0), 1_000);
+        let root = OwnerRoot { row_count: 1_000_000, ..root };
+        let scan = RowScan::new(Predicate::TRUE, Vec::new(), vec![DISPENSE_AMOUNT]);
+        let (row_count, schema) = (root.row_count, build_base_schema());
+        let size =
+            ResultSize { row_count, read_row_count: row_count, cell_count: 1, cell_bytes: 1 << 16 };
+        let load = ScanLoad::from_result(&scan, &schema, size, |_, _| 1);
+        let (budget, period) = (ProvingBudget::default(), Duration::from_secs(600));
+        let start = budget.0.lock().0;
+        let count_admitted = |analyst, now| {
+            let charge =
+                || budget.charge_scan([MemberId(analyst)], (&load, None, &root), (period, 1), now);
+            (0..1_000_000).take_while(|_| charge()).count()
+        };
+        let first_count = count_admitted(0, start);
+        assert!((1..1_000_000).contains(&first_count), "{first_count}");
+        assert!(count_admitted(1, start) > 0);
+        assert_eq!(count_admitted(0, start + period - Duration::from_millis(1)), 0);
+        assert_eq!(count_admitted(0, start + period), first_count);
+    }
+}

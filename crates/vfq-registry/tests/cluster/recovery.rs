@@ -3,7 +3,7 @@
 use std::os::unix::fs::FileExt;
 
 use vfq_files::{write_secret_key, write_toml};
-use vfq_registry::{NodeRole, WriteFault, create_usage_marker, sign_next_key_set};
+use vfq_registry::{NodeRole, WriteFault, sign_next_key_set};
 use vfq_replica::testing::derive_key;
 
 use crate::harness::{Cluster, OWNER_COUNT, TestNode, wait_for};
@@ -128,7 +128,7 @@ async fn does_not_restart_the_history_of_a_single_damaged_node() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn replaces_a_minority_and_then_a_majority_under_new_keys() {
+async fn replaces_a_minority_under_new_keys_but_a_majority_only_with_a_new_epoch() {
     let (mut cluster, receipt) = start_with_history(3).await;
     let mut key_set = cluster.genesis.key_set.clone();
     for (role, dead_nodes) in [("first replacement", 0..1), ("second replacement", 1..3)] {
@@ -151,12 +151,16 @@ async fn replaces_a_minority_and_then_a_majority_under_new_keys() {
             node.power_off().await;
             node.erase_disk();
             write_secret_key(&node.config.secret_key_file, key).unwrap();
-            // Without this record, an empty majority waits for a new epoch.
-            create_usage_marker(&node.config.secret_key_file, cluster.genesis.network()).unwrap();
             node.config.key_set_file = Some(key_set_file.clone());
         }
-        for node in &mut cluster.nodes[dead_nodes] {
+        for node in &mut cluster.nodes[dead_nodes.clone()] {
             node.start().await;
+        }
+        if dead_nodes.len() > 1 {
+            for node in &cluster.nodes[dead_nodes] {
+                node.wait_for_status(|status| status.role == NodeRole::NeedsOperator).await;
+            }
+            return;
         }
         cluster.assert_extends(&receipt).await;
         while cluster.publish_roots(1).await.checkpoint.key_set != key_set {}

@@ -128,6 +128,8 @@ async fn owner_whose_two_coordinators_are_dead_is_not_overdue() {
     settings.limits.period_ms = 10_000;
     let mut cluster = InProcessCluster::start(settings).await.unwrap();
     let session = cluster.connect_analyst(0).await.unwrap();
+    // The period must still be open when the coordinators stop.
+    wait_until(async || session.sync().await.unwrap().catalog().clock_ms() % 10_000 < 3_000).await;
     let answer = session.query(SQL, &skip_row_proofs(1.0)).await.unwrap();
     let catalog = answer.summary().state.catalog();
     let keys = Vec::from_iter(catalog.coordinators().map(|coordinator| coordinator.public_key));

@@ -284,10 +284,11 @@ async fn a_scan_adds_one_byte_for_each_owner_that_it_does_not_ask() {
     assert!(mean_bytes < 2_000, "{mean_bytes} bytes for 15 of 240 scans");
 }
 
-/// Gives owner 0 `cells` for the scans with a sum, and an uplink on which they take 5.5 s.
+/// Gives owner 0 `cells` for the scans with a sum, and an uplink on which they take `upload_ms`.
 #[derive(Clone)]
 struct SlowUplink {
     cells: Arc<Vec<u8>>,
+    upload_ms: u64,
     evaluation: Arc<Notify>,
 }
 
@@ -303,7 +304,7 @@ impl Interceptor for SlowUplink {
 impl Hooks for SlowUplink {
     fn configure_owner(&self, owner: OwnerId, options: &mut OwnerOptions) {
         if owner == OwnerId(0) {
-            let bits_per_second = 8 * self.cells.len() as u64 * 2 / 11;
+            let bits_per_second = 8_000 * self.cells.len() as u64 / self.upload_ms;
             options.link_shape = Some(LinkShape::new(Duration::ZERO, Some(bits_per_second), None));
             options.interceptor = Some(Arc::new(self.clone()));
         }
@@ -313,6 +314,20 @@ impl Hooks for SlowUplink {
 /// Two copies of the result would take longer than a round lasts.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn large_result_is_uploaded_once_and_excludes_its_owner_from_no_answer() {
+    assert_eq!(query_beside_upload(7_000).await, (Ok(Vec::new()), Ok(Vec::new())));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[should_panic(expected = "known issue: a second upload starts after 7 s")]
+async fn known_issue_result_whose_upload_takes_over_8_s_arrives() {
+    let (result, _) = query_beside_upload(8_600).await;
+    assert_eq!(result, Ok(Vec::new()), "known issue: a second upload starts after 7 s");
+}
+
+type Exclusions = Result<Vec<String>, String>;
+
+/// Returns the outcomes of the query whose result takes `upload_ms`, and of another one meanwhile.
+async fn query_beside_upload(upload_ms: u64) -> (Exclusions, Exclusions) {
     const ROW_COUNT: u64 = 250_000;
     let cells = (0..ROW_COUNT as i64).map(|index| {
         let mut aggregate = Aggregate { count: 1, ..Aggregate::zero(1) };
@@ -322,7 +337,7 @@ async fn large_result_is_uploaded_once_and_excludes_its_owner_from_no_answer() {
     });
     let cells = build_amount_codec(vec![DAYS_SUPPLY]).encode_cells(&cells.collect());
     assert!(cells.len() > 600_000, "{} bytes are below the minimum rate", cells.len());
-    let hooks = SlowUplink { cells: cells.into(), evaluation: Arc::default() };
+    let hooks = SlowUplink { cells: cells.into(), upload_ms, evaluation: Arc::default() };
     let settings = ClusterSettings { owner_count: 2, ..build_settings(ROW_COUNT) };
     let cluster =
         InProcessCluster::start_with(settings, LoadSettings::default(), Arc::new(hooks.clone()));
@@ -333,9 +348,8 @@ async fn large_result_is_uploaded_once_and_excludes_its_owner_from_no_answer() {
         result.as_ref().map(list_exclusions).map_err(QueryError::to_string)
     };
     let large_sql = AMOUNT_SQL.replace("COUNT(*)", "SUM(days_supply)");
-    let results = tokio::join!(run_query(0, &large_sql), async {
+    tokio::join!(run_query(0, &large_sql), async {
         hooks.evaluation.notified().await;
         run_query(1, AMOUNT_SQL).await
-    });
-    assert_eq!(results, (Ok(Vec::new()), Ok(Vec::new())));
+    })
 }

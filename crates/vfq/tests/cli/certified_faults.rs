@@ -126,7 +126,8 @@ fn overdue_owner_catches_up_although_two_certifiers_are_full_and_three_are_wiped
     directory.kill_processes(&names.each_ref().map(String::as_str)).unwrap();
     save_pending_answer(cluster, "first.vfq", &BTreeSet::from([CLINIC]));
     clinic.kill_process();
-    names.iter().for_each(|name| start_process(name));
+    let certifiers = names.each_ref().map(|name| directory.find_process(name).unwrap());
+    directory.start_processes(env!("CARGO_BIN_EXE_vfq").as_ref(), &certifiers).unwrap();
     wait_until("the dead owner is overdue", || list_overdue_owners(cluster) == [CLINIC].into());
 
     for name in &names[..2] {

@@ -73,9 +73,14 @@ impl Scenario {
             index += usize::from(is_new);
             is_new && is_last(index - 1, step)
         });
-        std::thread::sleep(Duration::from_micros(self.rng.random_range(0..MAX_KILL_DELAY_US)));
-        child.kill().unwrap();
+        let delay = Duration::from_micros(self.rng.random_range(0..MAX_KILL_DELAY_US));
+        if last_step.is_some() {
+            std::thread::sleep(delay);
+            child.kill().unwrap();
+        }
         let output = child.wait_with_output().unwrap();
+        // Exit code 5 asks for a repetition.
+        assert!(last_step.is_some() || matches!(output.status.code(), Some(0 | 5)), "{output:?}");
         eprintln!("killed `steward {arguments}` at {last_step:?}");
         last_step.map(|_| String::from_utf8(output.stdout).unwrap())
     }
@@ -152,6 +157,13 @@ impl Scenario {
     }
 }
 
+/// Runs `interrupt` on new scenarios until it has a result. A command can finish before its kill.
+fn repeat_until_interrupted<T>(interrupt: impl Fn(Scenario) -> Option<T>) -> T {
+    (0..10)
+        .find_map(|_| interrupt(Scenario::start()))
+        .expect("each command finished before its kill")
+}
+
 /// Runs one scenario with the registry up, and one with it down.
 fn interrupt_command(prepare_command: impl Fn(&mut Scenario, usize) -> String + Sync) {
     std::thread::scope(|scope| {
@@ -216,9 +228,12 @@ fn recovery_completes_an_interrupted_first_rotation() {
 
 #[test]
 fn recovery_completes_an_interrupted_rotation_that_no_server_knows() {
-    let mut scenario = Scenario::start();
-    COORDINATORS.iter().for_each(|name| scenario.deployment.kill_server(name));
-    scenario.interrupt_logged_rotation(&scenario.set_flags.clone());
+    let mut scenario = repeat_until_interrupted(|mut scenario| {
+        COORDINATORS.iter().for_each(|name| scenario.deployment.kill_server(name));
+        scenario.interrupt_logged_rotation(&scenario.set_flags.clone());
+        let config = fs::read_to_string(scenario.deployment.get_path("steward/steward.toml"));
+        (!config.unwrap().contains("secret.2.key")).then_some(scenario)
+    });
     erase_nodes(&mut scenario.deployment);
     COORDINATORS.iter().for_each(|name| scenario.deployment.start_server(name));
     assert!(scenario.run_steward("recover").contains("is now in steward/secret.2.key"));
@@ -245,6 +260,7 @@ fn offline_rotation_follows_an_interrupted_rotation_and_can_be_killed_at_each_st
     while scenario.kill_steward(&arguments, |index, _| index == step_index).is_some() {
         step_index += 1;
     }
+    assert!(step_index >= 4, "`steward {arguments}` has only {step_index} steps");
     scenario.join_and_restart(&[&NODES[..], &COORDINATORS].concat());
     scenario.run_steward("recover");
     scenario.assert_service();
@@ -260,14 +276,21 @@ fn rotation_with_other_options_does_not_stop_at_the_interrupted_one() {
 
 #[test]
 fn killed_and_repeated_recovery_both_list_a_lost_revocation() {
-    let mut scenario = Scenario::start();
-    COORDINATORS.iter().for_each(|name| scenario.deployment.kill_server(name));
-    scenario.run_steward("revoke alice");
-    fs::remove_file(scenario.deployment.get_path("steward/log-copy.vfq")).unwrap();
-    erase_nodes(&mut scenario.deployment);
-    COORDINATORS.iter().for_each(|name| scenario.deployment.start_server(name));
-    let is_last = |_, line: &str| line.contains("replaced a file") && line.contains("network.vfq");
-    let killed = scenario.kill_steward("recover --accept-loss", is_last).unwrap();
+    let (scenario, killed) = repeat_until_interrupted(|mut scenario| {
+        COORDINATORS.iter().for_each(|name| scenario.deployment.kill_server(name));
+        scenario.run_steward("revoke alice");
+        fs::remove_file(scenario.deployment.get_path("steward/log-copy.vfq")).unwrap();
+        erase_nodes(&mut scenario.deployment);
+        COORDINATORS.iter().for_each(|name| scenario.deployment.start_server(name));
+        let is_last =
+            |_, line: &str| line.contains("replaced a file") && line.contains("network.vfq");
+        let killed = scenario.kill_steward("recover --accept-loss", is_last).unwrap();
+        scenario
+            .deployment
+            .get_path("steward/recovery-losses.txt")
+            .exists()
+            .then_some((scenario, killed))
+    });
     for report in [killed, scenario.run_steward("recover")] {
         assert!(report.contains("Lost: the revocation of analyst \"alice\""), "{report}");
     }

@@ -82,10 +82,11 @@ fn start_released_registry(
         .write(&network_file, &read_secret_key(&key_file).unwrap())
         .unwrap();
     let directory = cluster.open_directory();
-    // After a power loss, the nodes wait for the coordinators' copies of the log.
+    // From format 4 on, nodes after a power loss wait for the coordinators' copies of the log.
     let servers = ["registry-0", "registry-1", "registry-2", "coordinator-0", "coordinator-1"]
         .map(|name| directory.find_process(name).unwrap());
-    directory.start_processes(env!("CARGO_BIN_EXE_vfq").as_ref(), &servers).unwrap();
+    let started = if fixture == format_4::FIXTURE { &servers[..] } else { &servers[..3] };
+    directory.start_processes(env!("CARGO_BIN_EXE_vfq").as_ref(), started).unwrap();
     directory.wait_until_ready(&servers[..3], |_| {}).unwrap();
     let roster = fs::read_to_string(cluster.get_path("roster.csv")).unwrap();
     let header = roster.lines().next().unwrap();

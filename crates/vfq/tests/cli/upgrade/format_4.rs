@@ -9,7 +9,7 @@ use vfq_sim::cluster::PortAllocator;
 use super::{assert_answers_keep_their_values, assert_one_history, start_released_registry};
 use crate::harness::{run_vfq, wait_until};
 
-const FIXTURE: &str = "network-v4";
+pub const FIXTURE: &str = "network-v4";
 const FIRST_PORT: u16 = 16_326;
 
 fn read_report(name: &str) -> Value {
