@@ -1,0 +1,167 @@
+"""Open bugs of the command line, the Python package and the proxy."""
+
+import json
+import re
+import signal
+import threading
+from contextlib import suppress
+from pathlib import Path
+
+import psycopg
+import vfq
+
+from . import declare_issue
+from .network import COUNT_SQL, describe_result, poll_until
+
+BY_SEX_SQL = "SELECT sex, COUNT(*) AS n FROM records GROUP BY sex"
+
+
+@declare_issue(r"rows \[\[0\]\]")
+def known_issue_mask_hides_which_count_a_small_group_has(network, is_control):
+    """The outer count is masked for the group's count of 3, and 0 for every other small number."""
+    network.create()
+    network.ingest_rows("o0", [{"sex": sex} for sex in "F" * 30 + "M" * 40 + "U" * 3])
+    sql = f"SELECT COUNT(*) FROM ({BY_SEX_SQL}) t WHERE n = {3 if is_control else 4}"
+    rows = network.require_answer(sql, "--min-cell-count=11")["rows"]
+    return rows == [[None]], f"rows {rows}"
+
+
+@declare_issue(r"rows \[\[0\]\], warnings None")
+def known_issue_equality_with_a_long_code_warns_of_subcodes(network, is_control):
+    """Only ICD codes with three characters get the warning."""
+    network.create()
+    network.ingest_rows("o0", [{"diagnosis_code": "E11.65"}] * 100)
+    code = "E11" if is_control else "E11.6"
+    answer = network.require_answer(f"{COUNT_SQL} WHERE diagnosis_code = '{code}'")
+    warnings = answer.get("warnings")
+    return bool(warnings), f"rows {answer['rows']}, warnings {warnings}"
+
+
+@declare_issue(r"row counts \[0, 0, 0\]")
+def known_issue_catalog_literal_matches_its_rows(network, is_control):
+    """The translation drops every cast but regclass, and in SQLite no such text equals a number."""
+    records_condition = "attrelid = 'records'::regclass AND attisdropped = {}"
+    cases = [
+        (f"SELECT attname FROM pg_attribute WHERE {records_condition}", "'f'", "false"),
+        ("SELECT relname FROM pg_class WHERE relnamespace = {}", "'public'::regnamespace", "2200"),
+        ("SELECT attname FROM pg_attribute WHERE atttypid = {}", "'date'::regtype", "1082"),
+    ]
+    network.create(owner_count=0)
+    expected_counts, counts = [], []
+    with psycopg.connect(network.start_proxy(), autocommit=True) as connection:
+        for template, literal, control_literal in cases:
+            # A refusal is correct too.
+            with suppress(psycopg.errors.FeatureNotSupported):
+                sql = template.format(control_literal if is_control else literal)
+                counts.append(connection.execute(sql).rowcount)
+                expected_counts.append(
+                    connection.execute(template.format(control_literal)).rowcount
+                )
+    assert all(expected_counts), expected_counts
+    return counts == expected_counts, f"row counts {counts}, expected {expected_counts}"
+
+
+@declare_issue(r"grew by \d+ MiB")
+def known_issue_catalog_query_has_a_memory_limit(network, is_control):
+    """SQLite copies each of 7 nested expressions 8 times while it prepares the statement."""
+
+    def read_peak_size_mib():
+        status = Path(f"/proc/{network.processes['proxy'].pid}/status").read_text()
+        return int(re.search(r"VmHWM:\s+(\d+)", status)[1]) // 1024
+
+    network.create(owner_count=0)
+    expression = "+".join("x" * (1 if is_control else 8))
+    levels = "".join(f", t{n + 1} AS (SELECT {expression} AS x FROM t{n})" for n in range(7))
+    sql = f"WITH t0 AS (SELECT oid AS x FROM pg_class){levels} SELECT x FROM t7"
+    with psycopg.connect(network.start_proxy(), autocommit=True) as connection:
+        initial_size_mib = read_peak_size_mib()
+        try:
+            connection.execute(sql)
+        except psycopg.Error as error:
+            assert error.sqlstate, error
+        growth_mib = read_peak_size_mib() - initial_size_mib
+    return growth_mib < 256, f"the peak resident size grew by {growth_mib} MiB"
+
+
+@declare_issue(r"is running: True")
+def known_issue_catalog_query_can_be_cancelled(network, is_control):
+    """The query runs on the connection's task, and one SQLite instruction compiles the pattern."""
+    pattern = "b" if is_control else "(a{1,100}){1,1000}b"
+    sql = (
+        "WITH RECURSIVE t(n) AS (SELECT 1 FROM pg_class UNION ALL SELECT n + 1 FROM t "
+        f"WHERE n < 20000) SELECT count(*) FROM t WHERE ('a' || n) ~ '{pattern}'"
+    )
+
+    def run_statement():
+        with suppress(psycopg.Error):
+            connection.execute(sql)
+
+    network.create(owner_count=0)
+    connection = psycopg.connect(network.start_proxy(), autocommit=True)
+    connection.execute("SET statement_timeout = '1s'")
+    (thread := threading.Thread(target=run_statement, daemon=True)).start()
+    thread.join(1)
+    with suppress(psycopg.errors.CancellationTimeout):
+        connection.cancel_safe(timeout=3)
+    thread.join(4)
+    is_running = thread.is_alive()
+    network.stop_processes("proxy", signal_number=signal.SIGKILL)
+    thread.join()
+    connection.close()
+    return not is_running, f"4 s after the cancel request, the statement is running: {is_running}"
+
+
+@declare_issue(r"exit code 2: .*only the analyst who signed")
+def known_issue_analyst_finalizes_a_file_after_its_key_rotation(network, is_control):
+    """The session compares the author's key with its current key, and has discarded the old one."""
+    network.create(certifier_count=3, period_seconds=3)
+    network.ingest_claims(500)
+    network.require_answer(COUNT_SQL, "--save-pending=answer.vfq")
+    if not is_control:
+        network.rotate_key("alice")
+    result = network.run_as("alice", "finalize", "--timeout=60", "answer.vfq", check=False)
+    return result.returncode == 0, describe_result(result)
+
+
+@declare_issue(r"UsageError: .*include_group")
+def known_issue_certified_statement_of_a_group_can_be_saved(network, is_control):
+    """Answer.finalize finalizes the whole group, from which select_statement extracts nothing."""
+
+    def query_group():
+        # A loaded machine can exclude the owner.
+        with suppress(vfq.CoverageError, vfq.UnavailableError):
+            return session.query_group([COUNT_SQL] if is_control else [COUNT_SQL, BY_SEX_SQL])
+
+    network.create(certifier_count=3, period_seconds=10)
+    network.ingest_claims(40)
+    path = network.directory / "answer.vfq"
+    with vfq.connect(network.get_config("alice")) as session:
+        certified = poll_until(query_group, 120)[0].finalize(timeout=120)
+        try:
+            certified.save(path)
+        except vfq.UsageError as error:
+            return False, f"UsageError: {error}"
+    statements = [answer.sql for answer in vfq.verify(path, network.directory / "alice/trust.toml")]
+    return statements == [COUNT_SQL], f"the file has {statements}"
+
+
+@declare_issue(r"values_changed True", on_request="needs a quiet machine")
+def known_issue_finalize_reports_no_change_of_nan(network, is_control):
+    """label_results compares cells with `ne`, for which NaN differs from itself."""
+    network.create(certifier_count=3, owner_count=2, period_seconds=10)
+    network.ingest_rows("o0", [{"diagnosis_code": "E11.9", "sex": "F"}] * 40)
+    network.ingest_rows("o1", [{"diagnosis_code": "I10", "sex": "F"}] * 40)
+    divisor = "COUNT(*) FILTER (WHERE sex = 'M')"
+    divisor = f"NULLIF({divisor}, 0)" if is_control else divisor
+    sql = (
+        f"SELECT COUNT(*) AS n, COUNT(*) FILTER (WHERE sex = 'U') / {divisor} AS rate "
+        "FROM records WHERE diagnosis_code LIKE 'E11%'"
+    )
+    flags = ["--min-coverage=0.4", "--grace-period-ms=5000", "--save-pending=answer.vfq"]
+    committed = network.require_answer(sql, *flags)
+    network.stop_processes("o1", signal_number=signal.SIGKILL)
+    result = network.run_as("alice", "finalize", "--timeout=30", "--format=json", "answer.vfq")
+    certified = json.loads(result.stdout)
+    assert [owner["reason"] for owner in certified["excluded"]] == ["uncertified"]
+    assert certified["rows"] == committed["rows"]
+    return not certified["values_changed"], f"values_changed {certified['values_changed']}"
