@@ -28,8 +28,11 @@ A second tester of owners broke three repetitions. The tests are in `vfq-store/s
 | Symptom | Cause | Fix | Rejected |
 | --- | --- | --- | --- |
 | Loading every file again after a reset deleted the rows of a patient whose opt-out was lifted | A known list applied again whenever it would change anything | A guard refuses a known list, or lift, that a later one has reversed | As a plain duplicate, a patient's second opt-out in an equal file would be ignored |
-| A recovery omitted rows that the original loads had stored | A repeated old list got entries, also for patients without rows | It gets none, like the original | |
+| A recovery omitted rows that the original loads had stored | A repeated old list got entries, also for patients without rows | It gets none, like the original. An old list that retracted nothing has no changes, so the root also counts such lists at the end of the old loads | Deciding by identity: the upgrade loads the same list again |
 | An old `delete` whose list has the mapping's version column was neither a duplicate nor repeatable | The version became part of its identity and tombstones | The command ignores that column under the old rules, or if a load has the identity without it. That costs one more hash of the list | Telling operators to edit the mapping, which they cannot know to do for a duplicate |
+
+Open, from reading the code: if `42ba8e10` has erased a list's rows, its patients are unknown, but a recovery in an empty directory knows them
+until it erases the rows again. It can then omit later rows, or take the upgrade's repetition of the list for a duplicate, and miss the root.
 
 ## Spellings
 

@@ -45,6 +45,8 @@ struct Extension {
     first_rows: Vec<u64>,
     /// See [`LoadHistory::get_legacy_change_count`]. `None` if no load depends on the rules.
     legacy_change_count: Option<u64>,
+    /// See [`LoadHistory::get_empty_list_count`].
+    empty_list_count: u32,
 }
 
 /// Identifies the content of the loads up to a position.
@@ -91,6 +93,8 @@ impl LoadHistory {
                 target,
                 first_rows,
                 legacy_change_count,
+                empty_list_count: legacy_change_count
+                    .map_or(0, |index| rows.count_empty_lists(index)),
             },
         }
     }
@@ -106,6 +110,12 @@ impl LoadHistory {
     pub fn get_legacy_change_count(root: &OwnerRoot) -> u64 {
         let count = Self::from_root(root).extension.legacy_change_count;
         count.unwrap_or_else(|| LoadDigest::from_root(root).position.count_changes())
+    }
+
+    /// Returns the number of patient lists of format 4 that retracted no row and follow its other
+    /// loads. They start at the legacy change count, like the first load with the current rules.
+    pub fn get_empty_list_count(root: &OwnerRoot) -> u32 {
+        Self::from_root(root).extension.empty_list_count
     }
 
     /// Returns the bytes for a root. The default history has none.
@@ -205,6 +215,12 @@ pub(crate) fn hash_retractions<'a>(
 }
 
 impl StoredRows {
+    /// Returns the number of empty patient lists at `change_index`.
+    pub(crate) fn count_empty_lists(&self, change_index: u64) -> u32 {
+        let lists = self.loads.iter().filter(|load| load.is_patient_deletion() && load.is_empty());
+        lists.filter(|load| load.get_change_index() == change_index).count() as u32
+    }
+
     /// Returns a keyed hash of the inputs of the first `rowless_count` rowless loads, if there are any.
     /// It omits their identities, so a recovery may spell their options differently.
     pub fn hash_rowless_loads(&self, hasher: &RowHasher, rowless_count: u64) -> Option<Hash> {
@@ -249,6 +265,7 @@ mod tests {
                 target: Some(target),
                 first_rows: vec![MAX_ROW_COUNT; MAX_FIRST_ROWS],
                 legacy_change_count: Some(3 * MAX_ROW_COUNT),
+                empty_list_count: u32::MAX,
             },
         };
         assert!(history.to_bytes().len() <= MAX_LOAD_HISTORY_BYTES);

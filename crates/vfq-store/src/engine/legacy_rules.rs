@@ -12,6 +12,14 @@ pub fn has_legacy_rules(host: &impl StoreHost, history: &History) -> bool {
     history.stored.get_position().count_changes() < host.get_legacy_change_count()
 }
 
+/// Returns whether a recovery lacks one of the last lists of those rules, which retracted no row.
+pub fn is_empty_list_missing(host: &impl StoreHost, history: &History) -> bool {
+    let change_index = history.stored.get_position().count_changes();
+    change_index == host.get_legacy_change_count()
+        && history.stored.count_empty_lists(change_index) < host.get_empty_list_count()
+        && host.access_store(|store| store.is_recovering())
+}
+
 /// Returns whether the next load `has_opt_outs`, and those rules disregard them. Its input may not be
 /// the original one, so only a logged root can publish it then.
 pub fn disregard_opt_outs(host: &impl StoreHost, history: &History, has_opt_outs: bool) -> bool {

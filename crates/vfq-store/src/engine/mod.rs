@@ -68,6 +68,11 @@ pub trait StoreHost: Sync {
         0
     }
 
+    /// Returns [`crate::LoadHistory::get_empty_list_count`] of the logged root.
+    fn get_empty_list_count(&self) -> u32 {
+        0
+    }
+
     /// Returns the registry's clock.
     fn get_clock_ms(&self) -> u64;
 

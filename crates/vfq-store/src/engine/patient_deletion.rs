@@ -8,7 +8,7 @@ use super::bitmap::Bitmap;
 use super::guards::MAX_UNGUARDED_LOSS;
 use super::history::History;
 use super::input::Input;
-use super::legacy_rules::has_legacy_rules;
+use super::legacy_rules::{has_legacy_rules, is_empty_list_missing};
 use super::patient_keys::{PatientColumn, PatientKeys};
 use super::scan::SelectableRows;
 use crate::declaration::LoadMode;
@@ -59,7 +59,8 @@ pub fn plan_patient_deletion(
     plan.violations
         .extend(is_excessive.then_some(Violation::RangeLoss { lost_count, range_count }));
     let matched_keys = column.collect_keys(&rows)?;
-    let is_legacy = has_legacy_rules(host, history);
+    let is_legacy =
+        has_legacy_rules(host, history) || lost_count == 0 && is_empty_list_missing(host, history);
     let held_keys = if is_legacy { &matched_keys } else { &keys };
     let plan = Plan {
         retracted_count: lost_count,

@@ -32,6 +32,7 @@ pub struct Site {
     pub store: Mutex<RowStore>,
     pub hasher: RowHasher,
     pub legacy_change_count: u64,
+    pub empty_list_count: u32,
     /// The loads that the registry holds.
     pub logged: LoadDigest,
     pub reset_count: u32,
@@ -90,6 +91,10 @@ impl StoreHost for Site {
         self.legacy_change_count
     }
 
+    fn get_empty_list_count(&self) -> u32 {
+        self.empty_list_count
+    }
+
     fn get_clock_ms(&self) -> u64 {
         1
     }
@@ -107,8 +112,16 @@ impl Site {
         let store = RowStore::open(disk.clone(), directory.path(), None, hasher).unwrap().into();
         let index = LoadIndex::read(&directory.path().join("rows")).unwrap();
         let (logged, reset_count) = (LoadDigest::default(), index.reset_count.unwrap_or(0));
-        let mut site =
-            Self { directory, disk, store, hasher, legacy_change_count: 0, logged, reset_count };
+        let mut site = Self {
+            directory,
+            disk,
+            store,
+            hasher,
+            legacy_change_count: 0,
+            empty_list_count: 0,
+            logged,
+            reset_count,
+        };
         site.publish();
         site
     }

@@ -218,6 +218,28 @@ fn repeated_earlier_list_holds_only_for_the_patients_of_its_rows() {
 }
 
 #[test]
+fn recovery_repeats_a_last_earlier_list_that_retracted_no_row() {
+    let mut site = Site::new();
+    let loads = [
+        (declare(Append, false, 1), build_keyless(&build_patient_rows(&[1]))),
+        (declare_list(Delete), build_list(&[8])),
+        (declare_list(Delete), build_list(&[9])),
+        (declare_list(Delete), build_list(&[9])),
+        (declare(Append, false, 2), build_keyless(&build_patient_rows(&[8, 9]))),
+    ];
+    for (index, (declaration, batch)) in loads.iter().enumerate() {
+        site.legacy_change_count = if index < 3 { u64::MAX } else { 1 };
+        site.store_batch(declaration, batch);
+    }
+    site.empty_list_count = site.get_snapshot().count_empty_lists(1);
+    assert!(site.restore_file(&[]).is_some());
+    for (declaration, batch) in &loads {
+        assert!(matches!(site.load(declaration, batch), Ok(LoadOutcome::Stored(..))));
+    }
+    assert_eq!((site.restart(), list_patients(&site)), (None, vec![1, 8]));
+}
+
+#[test]
 fn reset_keeps_the_rules_of_the_remaining_loads() {
     for loses_load in [false, true] {
         let mut site = Site::new();
