@@ -15,7 +15,8 @@ first attempt. A contradiction cannot be reported at once either, because coordi
 asks that owner the statement again. A second lie suspends it, and otherwise the table has the proved values and `values_changed`.
 
 The rule depends on the format of the answer's checkpoint, and not on the file's version, so saved answers keep version 4 and old ones their
-exclusions.
+exclusions. A pin of format 4 keeps excluding the owners that were overdue at its creation: the first fix included them, and a model tester showed that the
+upgrade then changed a count that had always been the same.
 
 **Tests:** `outage_that_makes_an_owner_overdue_changes_no_pin`, which replaces `study_waits_for_an_owner_that_an_outage_has_made_overdue`;
 `row_proof_replaces_the_attestations_of_an_overdue_owner_or_suspends_it`;

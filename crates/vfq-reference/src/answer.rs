@@ -137,9 +137,9 @@ impl<'a> Verifier<'a> {
         Ok(verifier)
     }
 
-    /// From format version 5 on, a pin includes overdue owners.
-    fn is_excluded_as_overdue(&self, record: &Owner) -> bool {
-        let tree_size = &self.inputs.current.state.catalog.tree_size;
+    /// A pin includes an owner that is overdue in a `registry` of format version 5 or later.
+    fn is_excluded_as_overdue(&self, registry: &Registry, record: &Owner) -> bool {
+        let tree_size = &registry.state.catalog.tree_size;
         let is_included = matches!(tree_size, Extensible::Extended(_, (5.., _)));
         record.is_certificate_overdue() && !(self.inputs.pinned.is_some() && is_included)
     }
@@ -156,7 +156,7 @@ impl<'a> Verifier<'a> {
                 ("reset", record.reset_count.get_value() != reset_count),
                 ("data_lost", pin.dropped_owners.contains(id)),
                 ("challenge_overdue", record.has_overdue_challenge()),
-                ("certificate_overdue", self.is_excluded_as_overdue(record)),
+                ("certificate_overdue", self.is_excluded_as_overdue(current, record)),
             ];
             if let Some((reason, _)) = reasons.into_iter().find(|&(_, applies)| applies) {
                 self.excluded.insert(OwnerId(*id), reason);
@@ -171,7 +171,7 @@ impl<'a> Verifier<'a> {
             let reasons = [
                 ("suspended", record.is_suspended()),
                 ("challenge_overdue", record.has_overdue_challenge()),
-                ("certificate_overdue", self.is_excluded_as_overdue(record)),
+                ("certificate_overdue", self.is_excluded_as_overdue(self.registry, record)),
                 ("no_root", record.get_root().is_none() || record.get_lost_row_count().is_some()),
                 ("no_row_commitment", record.root_status == RootStatus::LacksRowCommitment),
                 ("compaction_pending", record.is_compaction_pending()),

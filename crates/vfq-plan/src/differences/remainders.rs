@@ -54,8 +54,7 @@ impl Differences {
     /// Returns `weight` times the sum of `addends`, and the number of patients that remain of it.
     /// Returns `None` unless the sum is a multiple of a linear combination of one kind.
     pub fn add_total(&mut self, addends: &[&Product], weight: f64) -> Option<(Product, u64)> {
-        let first = Product { constant: 1.0, ..(*addends.first()?).clone() };
-        let common = addends.iter().fold(first, |common, addend| common.find_common_factor(addend));
+        let common = find_factor_of_linear_sum(addends.iter().copied())?;
         if addends.iter().all(|addend| addend.exponents == common.exponents) {
             let constant = weight * addends.iter().map(|addend| addend.constant).sum::<f64>();
             return Some((Product { constant, ..common }, 0));
@@ -195,6 +194,34 @@ impl Differences {
     }
 }
 
+/// Returns the common factor of `addends`, or `None` as soon as their quotients cannot be linear.
+fn find_factor_of_linear_sum<'a>(
+    mut addends: impl Iterator<Item = &'a Product>,
+) -> Option<Product> {
+    let first = Product { constant: 1.0, ..addends.next()?.clone() };
+    // Divisors only accumulate, and with more of them the first quotient has two factors.
+    let max_factor_count = 2 * first.exponents.len() + 1;
+    addends.try_fold(first, |common, addend| {
+        Some(common.find_common_factor(addend)).filter(|it| it.exponents.len() <= max_factor_count)
+    })
+}
+
 fn find_max_magnitude(coefficients: impl Iterator<Item = f64>) -> f64 {
     coefficients.map(f64::abs).fold(0.0, f64::max)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sum_of_rates_with_different_divisors_is_abandoned_after_a_few() {
+        let create_aggregate = |index| Product::from_factor(Factor::Aggregate(index));
+        let rates =
+            (0..100).map(|it| create_aggregate(2 * it).divide_by(&create_aggregate(2 * it + 1)));
+        let rates = Vec::from_iter(rates);
+        let mut addends = rates.iter();
+        assert!(find_factor_of_linear_sum(&mut addends).is_none());
+        assert!(addends.len() > 90);
+    }
 }

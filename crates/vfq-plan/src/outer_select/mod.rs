@@ -64,7 +64,9 @@ impl OuterSelect {
             };
             for (cell, column) in result.columns.iter_mut().zip(&self.columns) {
                 if let OuterColumn::Aggregate(aggregate) = column {
-                    *cell = compute_aggregate(aggregate, members(), differences)?;
+                    let key_count;
+                    (*cell, key_count) = compute_aggregate(aggregate, members(), differences)?;
+                    result.group_count = find_least_count([result.group_count, key_count]);
                 }
             }
             result.evaluate_formulas(differences);
@@ -87,13 +89,17 @@ impl OuterSelect {
             let OuterColumn::Window(aggregate, keys) = column else { continue };
             has_window = true;
             for indexes in partition_rows(rows, keys)? {
-                let mut cell = compute_aggregate(
+                let (mut cell, key_count) = compute_aggregate(
                     aggregate,
                     indexes.iter().map(|&index| &rows[index]),
                     differences,
                 )?;
                 cell.trace.reads_window = true;
-                indexes.iter().for_each(|&index| rows[index].columns[column_index] = cell.clone());
+                for index in indexes {
+                    let row = &mut rows[index];
+                    row.columns[column_index] = cell.clone();
+                    row.group_count = find_least_count([row.group_count, key_count]);
+                }
             }
         }
         if has_window {

@@ -12,28 +12,43 @@ use crate::term_values::{TermError, TermValues};
 
 /// A sum, a mean or a dispersion rests on the patients of its values other than 0, a quantile on those
 /// of the values that it selects, and a count of rows on none. Each also rests on the values by which
-/// its rows are selected.
+/// its rows are selected. Also returns the patients of the groups whose keys the result describes.
 pub fn compute_aggregate<'a, 'b: 'a>(
     RowAggregate { statistic, operand, filter }: &RowAggregate,
     rows: impl Iterator<Item = &'a Row<'b>>,
     differences: &mut Differences,
-) -> Result<TracedCell, TermError> {
-    let (mut values, mut selection_counts) = (Vec::new(), Vec::new());
+) -> Result<(TracedCell, u64), TermError> {
+    let (mut values, mut selection_counts, mut group_counts) = (Vec::new(), Vec::new(), Vec::new());
+    let is_count = matches!(statistic, Statistic::Count | Statistic::CountDistinct);
     for row in rows {
         if row.evaluate_condition(filter)?
             && let cell = row.evaluate_term(*operand)?
             && cell != Cell::Null
         {
-            values.push(TracedCell { cell, trace: row.trace_term(*operand) });
-            selection_counts
-                .push(find_least_count([row.selection_count, row.count_selection(filter)]));
+            let trace = row.trace_term(*operand);
+            // A count selects the rows in which its formula is not NULL.
+            let operand_count = if is_count && trace.is_formula { trace.count } else { 0 };
+            selection_counts.push(find_least_count([
+                row.selection_count,
+                row.count_selection(filter),
+                operand_count,
+            ]));
+            let is_key = trace.count == 0 && cell.to_float() != Some(0.0);
+            group_counts.push(if is_key { row.group_count } else { 0 });
+            values.push(TracedCell { cell, trace });
         }
+    }
+    let mut key_count = 0;
+    if !is_count && group_counts.iter().any(|&count| count > 0) {
+        let keys = values.iter().zip(group_counts);
+        let keys = keys.map(|(value, count)| TracedCell::new(value.cell.clone(), count));
+        key_count = compute_statistic(*statistic, keys.collect(), differences)?.trace.count;
     }
     let mut result = compute_statistic(*statistic, values, differences)?;
     let selection_count =
         differences.unite_counts(selection_counts.into_iter().map(|it| (it, false)));
     result.trace.count = find_least_count([result.trace.count, selection_count]);
-    Ok(result)
+    Ok((result, key_count))
 }
 
 fn compute_statistic(

@@ -112,7 +112,7 @@ impl<'a> GroupTraces<'a> {
         };
         // A sum of zeros reveals the value of each of its records.
         let (_, [count, _]) = if counts.0 > 0 { counts } else { all };
-        let trace = Trace { product, count, reads_window: false };
+        let trace = Trace { product, count, reads_window: false, is_formula: false };
         self.aggregates.push(((term, filter_index), trace.clone()));
         trace
     }
@@ -142,7 +142,7 @@ impl<'a> GroupTraces<'a> {
             _ => (Term::Sum(attribute), nonzero),
         };
         let product = self.add_factor(kind, cell, counts, differences);
-        Trace { product, count: nonzero.1[0], reads_window: false }
+        Trace { product, count: nonzero.1[0], reads_window: false, is_formula: false }
     }
 
     fn add_factor(

@@ -23,13 +23,15 @@ pub(super) struct Trace {
     pub count: u64,
     /// Whether the value depends on a window, whose patients other rows have too.
     pub reads_window: bool,
+    /// Whether the value is computed, and so can be 0 or NULL although patients contribute to it.
+    pub is_formula: bool,
 }
 
 impl Trace {
     /// Returns the trace of `cell`, if that is no function of counts and sums.
     pub fn from_cell(cell: &Cell, count: u64) -> Self {
         let product = Product::from_constant(cell.to_float().unwrap_or(0.0));
-        Self { product, count, reads_window: false }
+        Self { product, count, reads_window: false, is_formula: false }
     }
 
     /// Traces `cell`, which is `weight` times the sum of `values`. Without a `weight`, it is another
@@ -53,6 +55,7 @@ impl Trace {
         let count = counts.into_iter().find(|&count| count > 0).unwrap_or(0);
         let mut trace = Self::from_cell(cell, count);
         trace.reads_window = all.iter().any(|value| value.reads_window);
+        trace.is_formula = all.iter().any(|value| value.is_formula);
         let addends = Vec::from_iter(variable.iter().map(|value| &value.product));
         if let Some((product, remaining_count)) =
             weight.and_then(|weight| differences.add_total(&addends, weight))
@@ -128,6 +131,7 @@ pub(super) trait TermTraces {
                 .unwrap_or_else(|| Trace::from_cell(&cell, 0).product),
             count: find_least_count(traces().map(|trace| trace.count).chain(remaining_counts)),
             reads_window: traces().any(|trace| trace.reads_window),
+            is_formula: true,
         }
     }
 
@@ -152,13 +156,20 @@ pub(super) trait TermTraces {
     }
 }
 
-/// Returns whether a test only separates NULL or 0 from other values, as a mask itself does.
+/// Returns whether a test only separates NULL or 0 from other values of an aggregate, as a mask itself does.
 fn is_existence_test(
     column: HavingColumn,
     set: &ValueSet,
     traces: &(impl TermTraces + ?Sized),
 ) -> bool {
     match column {
+        _ if column
+            .terms()
+            .into_iter()
+            .any(|term| traces.get_trace(term).is_some_and(|it| it.is_formula)) =>
+        {
+            false
+        }
         HavingColumn::Difference(left, right) if left == right => true,
         HavingColumn::Difference(_, Term::Constant { unscaled: 0, .. })
         | HavingColumn::Difference(Term::Constant { unscaled: 0, .. }, _) => true,

@@ -284,6 +284,8 @@ fn row_that_a_condition_selects_rests_on_the_tested_values() {
         ("n > 14", &[60, 60, 60, 1]),
         ("n > 0", &[0; 4]),
         ("n >= 1", &[0; 4]),
+        ("n - 15 = 0", &[1]),
+        ("CASE WHEN n = 15 THEN 1 ELSE 0 END > 0", &[1]),
         ("k = 4 OR n = 15", &[0]),
         ("k = 4 AND n = 15", &[1]),
     ] {
@@ -298,8 +300,19 @@ fn row_that_a_condition_selects_rests_on_the_tested_values() {
             assert_eq!(list_counts(&sql, |row| row.selection_count), expected, "{sql}");
         }
     }
-    for output in ["COUNT(*) FILTER (WHERE n = 15)", "MIN(k) FILTER (WHERE n = 15)"] {
+    for output in [
+        "COUNT(*) FILTER (WHERE n = 15)",
+        "MIN(k) FILTER (WHERE n = 15)",
+        "COUNT(CASE WHEN n = 15 THEN 1 END)",
+    ] {
         assert_eq!(owner.list_masking_counts(&format!("SELECT {output} FROM {BY_GROUP}")), [1]);
+    }
+    for (output, expected) in [("MIN(k)", &[60][..]), ("MAX(k)", &[1]), ("MAX(k) OVER ()", &[1; 4])]
+    {
+        assert_eq!(
+            list_counts(&format!("SELECT {output} FROM {BY_GROUP}"), |row| row.group_count),
+            expected
+        );
     }
     for sql in [
         "SELECT days_supply FROM records GROUP BY 1".into(),

@@ -109,7 +109,9 @@ pub(super) fn assess_status(
     state: &VerifiedState,
 ) -> Option<Participant> {
     let status = match summary.status {
-        OwnerStatus::CertificateOverdue if keeps_overdue_owners(state) => {
+        OwnerStatus::CertificateOverdue
+            if state.get_pin().is_some() && keeps_overdue_owners(state.catalog()) =>
+        {
             state.get_owner(owner)?.get_pinned_status()
         }
         status => status,

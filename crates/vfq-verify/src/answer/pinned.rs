@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::OwnerId;
-use vfq_core::state::OwnerStatus;
+use vfq_core::state::{Catalog, OwnerStatus};
 
 use super::participants::assess_status;
 use super::{AnswerVerifier, CommittedAnswer, ExclusionReason, PROVE_NONE, ReportedReason};
@@ -27,7 +27,7 @@ pub fn list_pin_events(state: &VerifiedState) -> Vec<(OwnerId, ExclusionReason)>
             Some(participant) => participant.exclusion.filter(|reason| match reason {
                 // These concern only the current root.
                 NoRoot | NoRowCommitment | CompactionPending => false,
-                CertificateOverdue => !keeps_overdue_owners(state),
+                CertificateOverdue => !keeps_overdue_owners(state.current_catalog()),
                 _ => true,
             })?,
         };
@@ -48,10 +48,10 @@ pub fn list_overdue_owners(state: &VerifiedState) -> BTreeSet<OwnerId> {
     overdue.map(|(_, id)| OwnerId(id)).collect()
 }
 
-/// Returns whether `state` has a pin that includes overdue owners. Answers at a checkpoint of
-/// format 4 exclude them.
-pub(super) fn keeps_overdue_owners(state: &VerifiedState) -> bool {
-    state.get_pin().is_some() && state.current_catalog().format_version() > FormatVersion::V4
+/// Returns whether a pin includes the owners that are overdue in the state of `catalog`. Format 4
+/// excluded them, and an upgrade must change neither its answers nor the owners of its pins.
+pub(super) fn keeps_overdue_owners(catalog: &Catalog) -> bool {
+    catalog.format_version() > FormatVersion::V4
 }
 
 impl ReportedReason {

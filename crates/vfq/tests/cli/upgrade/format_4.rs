@@ -122,12 +122,10 @@ fn network_of_format_4_opens_whole_and_keeps_one_history() {
         let flags = ["--min-coverage", "0.4", "--pin", name, "--save", &path];
         cluster.run_query(&flags, "SELECT COUNT(*) FROM records")
     };
-    // The released program left the 5 rows of the overdue owner out of the last pin.
-    for (name, omitted_count) in [("before-changes", 0), ("dropped", 0), ("with-overdue", 5)] {
+    for name in ["before-changes", "dropped", "with-overdue"] {
         let (output, expected) =
             (query_pin(name), read_report(&format!("answers/pin-{name}.json")));
-        let expected = json!([[expected["rows"][0][0].as_u64().unwrap() + omitted_count]]);
-        assert_eq!(output.assert_success().parse_json()["rows"], expected, "{name}");
+        assert_eq!(output.assert_success().parse_json()["rows"], expected["rows"], "{name}");
     }
     query_pin("removed").assert_failure(2, "removed");
     assert_one_history(&cluster, &["answers/round", "answers/certified", "answers/last", "new"]);
