@@ -38,10 +38,21 @@ Single runs of `certificate_benchmark` at a load average above 100 on 32 cores, 
 The last five rows predate the doubling of the rate for cells, and all predate the leader's 30 µs for each literal's verifiers. The leader charges the realistic period 351 MB.
 An owner takes 0.4 to 1 µs for a load, and 0.1 to 0.2 µs to charge it, with warm caches. The rates of announced columns follow a tester's measurement of 1.7 s for a section of 32 on 100,000 rows.
 
+## Overcharges that a model tester found
+
+| Charge | Correction | Rejected |
+| --- | --- | --- |
+| One key for each row of an announced column, also where it is NULL | The index keeps each column's count of non-NULL rows, which it already computed. Appended values now pay too | Scaling the capacity of the certificate with the rows. Certifiers accept only 256 MiB |
+| An opening for each announced column | One for each column group of a section. Finding the group walks the schema up to the attribute | Groups estimated from IDs, which texts of several words make wrong |
+| Each repetition of a result | A result of at least 2 ms is proved, and so charged, once for each version. Its memory is charged each time, since the prover holds each reply | Once for each span. Versions of several scans alternate in the prover's order, so each can need another section |
+| A burst in one period of 2 s | The leader pools 10 s, as owners do. Each period pays for its own sections and literals | A capacity of 10 s for each period, which owners could not sustain |
+
 ## What remains
 
+- An owner of 50 million rows with two cores affords four base sections in a period, and a burst has 8 retracting roots. More time would not suffice: nine sections
+  are charged 228 MB of the 192 MiB. The owner would have to delay a retracting root that it cannot afford.
 - The memory capacity ends at about 690 realistic statements a second (computed), where the leader used to admit 1,000.
 - A period can overlap two of an owner's budgets, for each of two coordinators, and a restart starts another. The deadline of three periods absorbs much of that in time. In memory only the leader's budget bounds it.
-- A numeric column's dictionary can be a range, so the bound of its values can be its rows. Repeated fine histograms of a large owner are then overcharged, as in the sixth row.
+- A numeric column's dictionary can be a range, so the bound of its values can be its rows. Different fine histograms of a large owner, or one at many versions, are then overcharged, as in the sixth row.
 - Owners of 50 million rows are not measured. The charge for rows is linear, and the prover's time is not once its batches exceed the cache.
 - The row proofs of samples have limits of their own, and no charge.

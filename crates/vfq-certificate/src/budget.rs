@@ -53,6 +53,8 @@ pub struct Capacity {
     /// A whole number of periods.
     pub duration: Duration,
     analysts: Cost,
+    /// The most that one request may take, however much is free.
+    request_time_ns: u64,
     /// For the base sections of current roots. Every analyst needs them, and only the owner's
     /// retractions repeat them.
     base_sections: Cost,
@@ -90,16 +92,6 @@ impl Capacity {
     /// sections get twice that.
     pub fn for_owner(period: Duration, core_count: usize) -> Self {
         let duration = period * MIN_BUDGET_DURATION.div_duration_f64(period).ceil() as u32;
-        Self::new(duration, core_count)
-    }
-
-    /// Returns the capacity of one core for `period`. The base sections are left to each owner.
-    pub fn for_leader(period: Duration) -> Self {
-        let capacity = Self::new(period, 1);
-        Self { base_sections: capacity.base_sections.multiply_by(u64::MAX), ..capacity }
-    }
-
-    fn new(duration: Duration, core_count: usize) -> Self {
         let time_ns = duration.as_nanos() * core_count.max(2) as u128 / 2;
         let [analysts, base_sections] = MAX_UPLOAD_BYTES.map(|upload_bytes| Cost {
             time_ns: time_ns.try_into().unwrap_or(u64::MAX),
@@ -107,7 +99,19 @@ impl Capacity {
             upload_bytes,
         });
         let base_sections = Cost { time_ns: analysts.time_ns.saturating_mul(2), ..base_sections };
-        Self { duration, analysts, base_sections }
+        Self { duration, analysts, request_time_ns: u64::MAX, base_sections }
+    }
+
+    /// Returns the capacity of one core, of which a request gets at most an analyst's share of one
+    /// `period`. The base sections are left to each owner.
+    pub fn for_leader(period: Duration) -> Self {
+        let capacity = Self::for_owner(period, 1);
+        let period_ns = period.as_nanos().try_into().unwrap_or(u64::MAX);
+        Self {
+            request_time_ns: period_ns / (FREE_CAPACITY_MULTIPLE + 1) * FREE_CAPACITY_MULTIPLE,
+            base_sections: capacity.base_sections.multiply_by(u64::MAX),
+            ..capacity
+        }
     }
 }
 
@@ -166,6 +170,13 @@ impl Charge<'_> {
     }
 
     fn add_load(&mut self, load: &ScanLoad, span: &SpanSize) {
+        // The prover holds each copy of a result, but proves only one.
+        self.cost.memory_bytes += load.memory_bytes;
+        if let Some(hash) = load.scan_hash
+            && self.add_amount(compute_hash((span.key, span.version, hash)), 1, 1).0 == 0
+        {
+            return;
+        }
         let section = compute_hash((span.key, load.section));
         let [old, new] = self.update_amount(section, |columns| columns | load.base_columns);
         if load.section.is_none() && !span.is_pinned {
@@ -174,8 +185,16 @@ impl Charge<'_> {
             self.cost += span.compute_base_cost(old ^ new);
         }
         for column in &load.announced_columns {
-            let (count, _) = self.add_amount(compute_hash((section, column.attribute, 0)), 1, 1);
-            self.cost += span.compute_announced_cost(column).multiply_by(count);
+            let (key, key_count) =
+                (compute_hash((section, column.attribute, 0)), span.count_keys(column).max(1));
+            let [old, new] = self.update_amount(key, |old| old.max(key_count));
+            self.cost += column.get_key_cost().multiply_by(new - old);
+            if old == 0 {
+                let (count, _) =
+                    self.add_amount(compute_hash((section, column.column_group, 2)), 1, 1);
+                self.cost += span.compute_column_cost(true);
+                self.cost.upload_bytes += count * span.compute_opening_bytes();
+            }
         }
         for &GroupingLoad { hash, value_count, max_value_count, step_ns } in &load.groupings {
             let key = compute_hash((section, hash, 1));
@@ -196,8 +215,7 @@ impl Charge<'_> {
         for &(hash, bytes) in &load.conditions {
             self.cost.memory_bytes += self.add_amount(hash, bytes, bytes).0;
         }
-        self.cost +=
-            Cost { time_ns: load.time_ns, memory_bytes: load.memory_bytes, upload_bytes: 0 };
+        self.cost.time_ns += load.time_ns;
     }
 
     fn undo_changes(self) {
@@ -259,6 +277,7 @@ impl Budget {
                 false => amounts[index],
             };
             require_amounts(charge.cost, std::array::from_fn(get_available))?;
+            require_amounts(charge.cost, [capacity.request_time_ns, u64::MAX, u64::MAX])?;
             require_amounts(charge.base_section_cost, capacity.base_sections.list_amounts())?;
             Ok(analyst)
         };
@@ -281,6 +300,12 @@ impl Budget {
             known.extend(hashes);
         }
         Ok(())
+    }
+
+    /// Keeps the charges, but lets later requests pay again for sections, values and literals.
+    pub fn start_period(&mut self) {
+        self.amounts.clear();
+        self.columns.clear();
     }
 
     /// Returns the sum of the analysts' charges, and the cost of the base sections.

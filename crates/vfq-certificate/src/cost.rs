@@ -22,6 +22,7 @@ use vfq_core::schema::{Attribute, Domain};
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
 use vfq_core::view::Dimension;
+use vfq_row_proof::row_sum::list_slots;
 
 use crate::coverage::{Conjunction, MAX_COLUMN_COUNT, expand_filter};
 use crate::sections::{MAX_VALUE_COUNT, MAX_VERSION_COUNT, compute_section_key, get_binding_rank};
@@ -58,7 +59,7 @@ const PASS_ROW_NS: u64 = 4;
 /// Then a row costs [`POPULATION_ROW_FACTOR`] times as much as in another job.
 pub(crate) const FREE_POPULATION_JOB_COUNT: u64 = 2_048;
 const POPULATION_ROW_FACTOR: u64 = 4;
-/// An owner charges a cheaper job each time, instead of storing its key.
+/// An owner charges a cheaper job or result each time, instead of storing its key.
 const MIN_STORED_JOB_NS: u64 = 2_000_000;
 
 // Bytes of memory that the prover holds for all sections together.
@@ -72,6 +73,7 @@ pub(crate) const PIECE_MEMORY_BYTES: u64 = 280;
 // Bytes of the certificate.
 const SECTION_UPLOAD_BYTES: u64 = 20_000;
 const COLUMN_UPLOAD_BYTES: u64 = 5_000;
+const KEY_UPLOAD_BYTES: [u64; 2] = [1, 2];
 const COMMITMENT_BYTES: u64 = 32;
 /// The rows of a part of the row sum. Each part repeats the pieces.
 const PART_ROW_COUNT: u64 = 1 << 20;
@@ -101,6 +103,8 @@ pub struct Cost {
 pub struct SpanSize {
     pub(crate) key: u64,
     pub(crate) is_pinned: bool,
+    /// The version of the owner's root. A scan has one result for each.
+    pub(crate) version: u64,
     row_count: u64,
     marked_page_count: u64,
 }
@@ -124,6 +128,8 @@ pub struct ScanLoad {
     /// The part that no other result shares.
     pub(crate) time_ns: u64,
     pub(crate) memory_bytes: u64,
+    /// The hash of a costly scan, whose repeated result an owner charges only for memory.
+    pub(crate) scan_hash: Option<u64>,
     /// The hash of the section key, or `None` for that of the base attributes.
     pub(crate) section: Option<u64>,
     /// Bit 0 is the section itself, and bit `i + 1` base attribute `i`.
@@ -142,7 +148,10 @@ pub struct ScanLoad {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct AnnouncedColumn {
     pub attribute: AttributeId,
+    pub column_group: u32,
     key_count: u64,
+    /// A lower bound of the live rows in which the column is NULL.
+    null_row_count: u64,
     is_text: bool,
 }
 
@@ -198,12 +207,13 @@ impl SpanSize {
         let OwnerRoot { version, row_count, ref counters, .. } = *root;
         let retraction_count = counters.count_pending_retractions();
         let changes = (counters.retracted_count, version / MAX_VERSION_COUNT as u64);
-        Self::new(
+        let span = Self::new(
             compute_hash((period, pin, changes, row_count.checked_ilog2())),
             pin.is_some(),
             row_count + 2 * retraction_count,
             if retraction_count > 0 { counters.page_count.max(1) } else { 0 },
-        )
+        );
+        Self { version, ..span }
     }
 
     /// Returns the span of a typical owner with `row_count` rows.
@@ -214,7 +224,7 @@ impl SpanSize {
 
     /// `key` identifies the span. `marked_page_count` is 0 unless retractions are pending.
     pub fn new(key: u64, is_pinned: bool, row_count: u64, marked_page_count: u64) -> Self {
-        Self { key, is_pinned, row_count, marked_page_count }
+        Self { key, is_pinned, version: 0, row_count, marked_page_count }
     }
 
     /// Returns the cost of `columns`, a subset of [`ScanLoad::base_columns`].
@@ -234,13 +244,15 @@ impl SpanSize {
         cost
     }
 
-    pub(crate) fn compute_announced_cost(&self, column: &AnnouncedColumn) -> Cost {
-        let mut cost = self.compute_column_cost(true);
-        // Each part has a table of its own keys.
-        let key_count = (column.key_count * self.count_parts()).min(self.row_count);
-        cost.time_ns += KEY_NS[usize::from(column.is_text)] * key_count;
-        cost.upload_bytes += key_count * if column.is_text { 2 } else { 1 };
-        cost
+    /// Returns the size of the commitments of one column group of announced attributes.
+    pub(crate) fn compute_opening_bytes(&self) -> u64 {
+        self.row_count / 5
+    }
+
+    /// Returns an upper bound of the keys of `column` in the tables of all parts.
+    pub(crate) fn count_keys(&self, column: &AnnouncedColumn) -> u64 {
+        let non_null_count = self.row_count.saturating_sub(column.null_row_count);
+        (column.key_count * self.count_parts()).min(non_null_count + self.count_parts())
     }
 
     /// Returns the cost of a claimed value. It includes a share of the further
@@ -263,12 +275,11 @@ impl SpanSize {
         cost
     }
 
-    fn compute_column_cost(&self, is_announced: bool) -> Cost {
+    pub(crate) fn compute_column_cost(&self, is_announced: bool) -> Cost {
         Cost {
             time_ns: COLUMN_NS[usize::from(is_announced)] + COLUMN_ROW_NS * self.row_count,
             memory_bytes: 0,
-            // An announced column can be the only one that is read of its group of pages.
-            upload_bytes: COLUMN_UPLOAD_BYTES + self.row_count / if is_announced { 5 } else { 50 },
+            upload_bytes: COLUMN_UPLOAD_BYTES + self.row_count / 50,
         }
     }
 
@@ -277,14 +288,23 @@ impl SpanSize {
     }
 }
 
+impl AnnouncedColumn {
+    pub(crate) fn get_key_cost(&self) -> Cost {
+        let index = usize::from(self.is_text);
+        Cost { time_ns: KEY_NS[index], memory_bytes: 0, upload_bytes: KEY_UPLOAD_BYTES[index] }
+    }
+}
+
 impl ScanLoad {
     /// Returns the load of an owner's result. `count_groups` must return an upper bound of the
-    /// distinct keys that a partition has in all rows. `scan` must be valid for `schema`.
+    /// distinct keys that a partition has in all rows, and `count_non_null` one of the live rows
+    /// with a value. `scan` must be valid for `schema`.
     pub fn from_result(
         scan: &RowScan,
         schema: &[Attribute],
         size: ResultSize,
         count_groups: impl Fn(AttributeId, &Partition) -> u64,
+        count_non_null: impl Fn(AttributeId) -> u64,
     ) -> Self {
         let (attributes, conjuncts) = (list_attributes(scan), scan.filter.conjuncts());
         // Nearly every filter is one conjunction, which needs no expansion.
@@ -295,6 +315,10 @@ impl ScanLoad {
         };
         let Some(conjunction_count) = conjunction_count else { return Self::default() };
         let mut load = Self::new(scan, schema, &attributes, conjunction_count, size, count_groups);
+        for column in &mut load.announced_columns {
+            column.null_row_count = size.row_count.saturating_sub(count_non_null(column.attribute));
+        }
+        load.scan_hash = (load.time_ns >= MIN_STORED_JOB_NS).then(|| compute_hash(scan));
         let (row_ns, counts_population) =
             (conjunction_count * compute_row_time_ns(scan, &attributes), counts_population(scan));
         // The index has counts of the population, and reads few of the rows that the prover may.
@@ -359,6 +383,7 @@ impl ScanLoad {
         let section = compute_section_key(attributes);
         let section = (section[..] != [0]).then(|| compute_hash(section));
         let mut load = Self { section, base_columns: 1, ..Self::default() };
+        let mut slots = list_slots(schema).enumerate();
         for &attribute in attributes {
             if attribute.index() < BASE_ATTRIBUTE_COUNT {
                 load.base_columns |= 2 << attribute.index();
@@ -366,7 +391,16 @@ impl ScanLoad {
                 let key_count = count_groups(attribute, &Partition::Level(Level::Exact));
                 let domain = schema[attribute.index()].value_type.domain();
                 let is_text = matches!(domain, Domain::Texts { .. });
-                load.announced_columns.push(AnnouncedColumn { attribute, key_count, is_text });
+                let slot = slots.find(|&(index, _)| index == attribute.index());
+                let (_, (column_group, ..)) =
+                    slot.expect("the attributes ascend within the schema");
+                load.announced_columns.push(AnnouncedColumn {
+                    attribute,
+                    column_group,
+                    key_count,
+                    null_row_count: 0,
+                    is_text,
+                });
             }
         }
         let (mut threshold_count, mut scan_bytes, mut last_rank) = (0, 0, 0);

@@ -229,6 +229,14 @@ impl RowIndex {
         Ok(())
     }
 
+    /// Returns an upper bound of the live rows in which `attribute` is not NULL.
+    pub fn bound_non_null_count(&self, attribute: AttributeId) -> u64 {
+        let count_rows = |Part { segment, .. }: &Part| {
+            Some(u64::from(segment.columns[segment.find_column(attribute)?].non_null_count))
+        };
+        self.parts.iter().filter_map(count_rows).sum()
+    }
+
     /// Returns an upper bound of the distinct keys that `partition` of `attribute` has in all rows,
     /// that of NULL included. It reads only the ends of each segment's dictionary.
     pub fn bound_group_count(&self, attribute: AttributeId, partition: &Partition) -> u64 {
@@ -237,7 +245,7 @@ impl RowIndex {
             let Some(column) = segment.find_column(attribute) else { continue };
             let dictionary = &segment.columns[column].dictionary;
             let last_rank = dictionary.rank_count() - 1;
-            value_count += u64::from(last_rank).min(segment.row_count as u64);
+            value_count += u64::from(last_rank.min(segment.columns[column].non_null_count));
             if last_rank > 0
                 && !matches!(dictionary, Dictionary::ShortTexts(_))
                 && let Value::Integer(first) = dictionary.get_value(1)

@@ -58,6 +58,8 @@ pub(crate) struct AuthenticatedRequest {
 /// What a request adds to the certificate of each asked owner.
 pub(crate) struct CertificateLoad {
     pub period: PeriodNumber,
+    /// The start of the budget that contains `period`, on the registry clock.
+    pub budget_start_ms: u64,
     pub capacity: Capacity,
     pub remaining_time: Duration,
     pub scans: Vec<(ScanLoad, SpanSize)>,
@@ -141,10 +143,13 @@ pub(crate) fn authenticate_request(
         )));
     }
     let (catalog, period_ms) = (state.catalog(), state.catalog().limits().period_ms.max(1));
+    let capacity = Capacity::for_leader(Duration::from_millis(period_ms));
+    let elapsed_ms = clock_ms % capacity.duration.as_millis() as u64;
     let mut certificate_load = catalog.has_certification().then(|| CertificateLoad {
         period: catalog.get_period(),
-        capacity: Capacity::for_leader(Duration::from_millis(period_ms)),
-        remaining_time: Duration::from_millis(period_ms - clock_ms % period_ms),
+        budget_start_ms: clock_ms - elapsed_ms,
+        capacity,
+        remaining_time: capacity.duration - Duration::from_millis(elapsed_ms),
         scans: Vec::new(),
     });
     let mut add_load = |scan: &RowScan, row_count| {

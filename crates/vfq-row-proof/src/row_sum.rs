@@ -14,7 +14,7 @@ pub use crate::argument::equation::decode_point;
 use crate::argument::lookup::Column;
 pub use crate::argument::transcript::Transcript;
 use crate::chunk_tree::{ChunkHeader, PrunedTree, check_overlaps};
-pub use crate::column::{ColumnFormat, Key, KeySet, count_thresholds, list_formats};
+pub use crate::column::{ColumnFormat, Key, KeySet, count_thresholds, list_formats, list_slots};
 use crate::error::{Result, VerifyError, require};
 pub use crate::field::{ONE, Scalar, ZERO, build_eq_table, encode_scalar, sample_scalar};
 use crate::generators::{BLINDING_INDEX, GENERATORS};

@@ -213,8 +213,9 @@ fn main() -> anyhow::Result<()> {
                 cell_bytes: cells.len() as u64,
             };
             let count_groups = |id, partition: &_| index.bound_group_count(id, partition);
+            let count_non_null = |id| index.bound_non_null_count(id);
             let start_time = Instant::now();
-            let load = ScanLoad::from_result(scan, &schema, size, count_groups);
+            let load = ScanLoad::from_result(scan, &schema, size, count_groups, count_non_null);
             load_time += start_time.elapsed();
             loads.push(load);
             all_cells.push(cells);

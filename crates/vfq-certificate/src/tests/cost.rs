@@ -169,3 +169,110 @@ fn each_span_pays_for_its_sections_and_only_a_pin_charges_an_analyst() {
         charge_span(100, !is_pinned).unwrap();
     }
 }
+
+const LARGE_ROW_COUNT: u64 = 50_000_000;
+
+/// Returns the load of `scan` at a large owner, whose columns have `key_count` distinct values in
+/// `non_null_count` rows.
+fn build_large_load(
+    scan: &RowScan,
+    cell_count: u64,
+    key_count: u64,
+    non_null_count: u64,
+) -> ScanLoad {
+    let value_type = ValueType::Integer { min: 0, max: 1 << 30 };
+    let announced = (0..23).map(|_| Attribute::new("lab", value_type.clone()));
+    let schema = Vec::from_iter(build_base_schema().into_iter().chain(announced));
+    let (row_count, cell_bytes) = (LARGE_ROW_COUNT, 4 * cell_count);
+    let size = ResultSize { row_count, read_row_count: non_null_count, cell_count, cell_bytes };
+    ScanLoad::from_result(scan, &schema, size, |_, _| key_count, |_| non_null_count)
+}
+
+/// Charges `load` at an owner with two cores and the default period. Returns the added cost.
+fn charge_large_owner(
+    budget: &mut Budget,
+    load: &ScanLoad,
+    span: &SpanSize,
+) -> Result<Cost, BudgetError> {
+    let (capacity, [old, _]) = (Capacity::for_owner(PERIOD, 2), budget.get_charges());
+    budget.charge_scans([MemberId(0)], [(load, span)].into_iter(), &capacity)?;
+    let [new, _] = budget.get_charges();
+    Ok(Cost {
+        time_ns: new.time_ns - old.time_ns,
+        memory_bytes: new.memory_bytes - old.memory_bytes,
+        upload_bytes: new.upload_bytes - old.upload_bytes,
+    })
+}
+
+fn sum_attribute(id: u32) -> RowScan {
+    RowScan { measures: vec![AttributeId(id)], ..count_rows(Predicate::TRUE) }
+}
+
+#[test]
+fn sparse_column_pays_only_for_its_non_null_rows_and_again_for_appended_ones() {
+    let (budget, span) = (&mut Budget::default(), SpanSize::new(0, false, LARGE_ROW_COUNT, 0));
+    let mut charge_rows = |count| {
+        let load = build_large_load(&sum_attribute(9), 1, count, count);
+        charge_large_owner(budget, &load, &span).unwrap().upload_bytes
+    };
+    assert!((12_000_000..13_000_000).contains(&charge_rows(1_000_000)));
+    assert_eq!([charge_rows(1_000_000), charge_rows(3_000_000)], [0, 2_000_000]);
+}
+
+#[test]
+fn attributes_of_one_column_group_share_its_opening() {
+    let (budget, span) = (&mut Budget::default(), SpanSize::new(0, false, LARGE_ROW_COUNT, 0));
+    let megabytes = Vec::from_iter((9..20).map(|id| {
+        let load = build_large_load(&sum_attribute(id), 1, 100, 100);
+        charge_large_owner(budget, &load, &span).unwrap().upload_bytes / 1_000_000
+    }));
+    assert_eq!(megabytes, [11, 1, 1, 1, 1, 1, 1, 1, 1, 11, 1]);
+}
+
+#[test]
+fn repeated_result_pays_only_for_memory_until_the_version_changes() {
+    let (budget, mut span) = (&mut Budget::default(), SpanSize::new(0, false, LARGE_ROW_COUNT, 0));
+    let load = build_large_load(&build_histogram(2), 100_000, 1 << 20, LARGE_ROW_COUNT);
+    let first = charge_large_owner(budget, &load, &span).unwrap();
+    for _ in 0..200 {
+        let expected = Cost { memory_bytes: first.memory_bytes, ..Cost::default() };
+        assert_eq!(charge_large_owner(budget, &load, &span), Ok(expected));
+    }
+    span.version += 1;
+    let time_ns = charge_large_owner(budget, &load, &span).unwrap().time_ns;
+    assert!(Duration::from_nanos(time_ns) > MEASURED_VALUE_TIME * 100_000);
+}
+
+#[test]
+fn leader_pools_short_periods_and_charges_literals_again_in_each() {
+    let (capacity, span) =
+        (Capacity::for_leader(Duration::from_secs(2)), SpanSize::estimate(None, 1_000));
+    let charge_list = |budget: &mut Budget, amounts| {
+        let load = ScanLoad::estimate(&list_amounts(amounts), &build_base_schema(), &span);
+        budget.charge_scans([MemberId(0)], [(&load, &span)].into_iter(), &capacity).is_ok()
+    };
+    // A list of 10,000 amounts takes about a second.
+    let budget = &mut Budget::default();
+    assert!(!charge_list(budget, 0..20_000));
+    assert!((0..4).all(|index| charge_list(budget, 10_000 * index..10_000 * (index + 1))));
+    let admitted = (0..10).take_while(|_| {
+        budget.start_period();
+        charge_list(budget, 0..10_000)
+    });
+    assert_eq!(admitted.count(), 4);
+}
+
+#[test]
+#[should_panic(expected = "the result after retraction 5 is withheld")]
+fn known_issue_large_owner_answers_after_each_retraction_of_a_burst() {
+    let conditions = (0..9).map(|id| {
+        Predicate::In(AttributeId(id), ValueSet::single(vfq_core::value::Value::Null).complement())
+    });
+    let load = build_large_load(&count_rows(Predicate::and(conditions)), 1, 1, 1);
+    let budget = &mut Budget::default();
+    for number in 1..=vfq_core::state::RETRACTION_BURST_COUNT {
+        let span = SpanSize::new(number, false, LARGE_ROW_COUNT, LARGE_ROW_COUNT / 256);
+        let result = charge_large_owner(budget, &load, &span);
+        assert!(result.is_ok(), "the result after retraction {number} is withheld: {result:?}");
+    }
+}

@@ -130,7 +130,11 @@ impl Period {
             cell_bytes: cells.len() as u64,
         };
         let count_groups = |id, partition: &_| index.bound_group_count(id, partition);
-        ((scan.clone(), 0, cells), ScanLoad::from_result(scan, schema, size, count_groups))
+        let count_non_null = |id| index.bound_non_null_count(id);
+        (
+            (scan.clone(), 0, cells),
+            ScanLoad::from_result(scan, schema, size, count_groups, count_non_null),
+        )
     }
 
     /// Returns `claim` after `edit` has changed its cells.

@@ -59,7 +59,7 @@ mod tests {
         let (row_count, schema) = (root.row_count, build_base_schema());
         let size =
             ResultSize { row_count, read_row_count: row_count, cell_count: 1, cell_bytes: 1 << 16 };
-        let load = ScanLoad::from_result(&scan, &schema, size, |_, _| 1);
+        let load = ScanLoad::from_result(&scan, &schema, size, |_, _| 1, |_| row_count);
         let (budget, period) = (ProvingBudget::default(), Duration::from_secs(600));
         let start = budget.0.lock().0;
         let count_admitted = |analyst, now| {

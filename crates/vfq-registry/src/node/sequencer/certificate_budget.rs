@@ -1,4 +1,4 @@
-//! Refuses the requests that an owner with one core could not certify within one period.
+//! Refuses the requests that an owner with one core could not certify in time.
 
 use std::time::Duration;
 
@@ -9,18 +9,23 @@ use vfq_protocol::RequestError;
 
 use crate::rounds::AuthenticatedRequest;
 
-/// The charges of the latest period. A new leader starts without any.
+/// The charges of the latest budget. A new leader starts without any.
 #[derive(Default)]
 pub(super) struct CertificateBudget {
     period: PeriodNumber,
+    start_ms: u64,
     budget: Budget,
 }
 
 impl CertificateBudget {
     pub fn charge_request(&mut self, request: &AuthenticatedRequest) -> Result<(), RequestError> {
         let Some(load) = &request.certificate_load else { return Ok(()) };
-        if load.period > self.period {
-            *self = Self { period: load.period, budget: Budget::default() };
+        if load.budget_start_ms > self.start_ms {
+            let (period, start_ms) = (load.period, load.budget_start_ms);
+            *self = Self { period, start_ms, budget: Budget::default() };
+        } else if load.period > self.period {
+            self.period = load.period;
+            self.budget.start_period();
         }
         let scans = load.scans.iter().map(|(load, span)| (load, span));
         let result = self.budget.charge_scans([request.asker.analyst], scans, &load.capacity);
@@ -30,7 +35,7 @@ impl CertificateBudget {
         result.map_err(|error| {
             let remaining_seconds = load.remaining_time.as_secs() + 1;
             RequestError::Overloaded(format!(
-                "{error} of the analyst's share of this period, which ends in {remaining_seconds} s"
+                "{error} of the analyst's share of this budget, which ends in {remaining_seconds} s"
             ))
         })
     }
