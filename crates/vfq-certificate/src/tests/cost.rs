@@ -276,3 +276,11 @@ fn known_issue_large_owner_answers_after_each_retraction_of_a_burst() {
         assert!(result.is_ok(), "the result after retraction {number} is withheld: {result:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "Upload")]
+fn known_issue_large_owner_answers_on_a_column_of_distinct_values() {
+    let load = build_large_load(&sum_attribute(9), 1, LARGE_ROW_COUNT, LARGE_ROW_COUNT);
+    let span = SpanSize::new(0, false, LARGE_ROW_COUNT, 0);
+    charge_large_owner(&mut Budget::default(), &load, &span).unwrap();
+}
