@@ -31,8 +31,9 @@ A second tester of owners broke three repetitions. The tests are in `vfq-store/s
 | A recovery omitted rows that the original loads had stored | A repeated old list got entries, also for patients without rows | It gets none, like the original. An old list that retracted nothing has no changes, so the root also counts such lists at the end of the old loads | Deciding by identity: the upgrade loads the same list again |
 | An old `delete` whose list has the mapping's version column was neither a duplicate nor repeatable | The version became part of its identity and tombstones | The command ignores that column under the old rules, or if a load has the identity without it. That costs one more hash of the list | Telling operators to edit the mapping, which they cannot know to do for a duplicate |
 
-Open, from reading the code: if `42ba8e10` has erased a list's rows, its patients are unknown, but a recovery in an empty directory knows them
-until it erases the rows again. It can then omit later rows, or take the upgrade's repetition of the list for a duplicate, and miss the root.
+If `42ba8e10` has erased a list's rows, its patients are unknown, but a recovery in an empty directory knew them again. It then omitted later
+rows, or took the upgrade's repetition of the list for a duplicate, and missed the root. So the root has the end of the last such list, and
+a repeated list before it is marked as holding for nobody. The two counts add 2 to 9 bytes to a root.
 
 ## Spellings
 

@@ -10,7 +10,7 @@ use vfq_core::encoding::{decode, encode};
 use vfq_core::hash::Hash;
 use vfq_core::root::OwnerRoot;
 
-use crate::format::LoadKind;
+use crate::format::{KeyStorage, LoadKind};
 use crate::load_list::LoadEntry;
 use crate::position::Position;
 use crate::row_log::{RowHasher, RowLogRange};
@@ -47,6 +47,8 @@ struct Extension {
     legacy_change_count: Option<u64>,
     /// See [`LoadHistory::get_empty_list_count`].
     empty_list_count: u32,
+    /// See [`LoadHistory::get_erased_list_end`].
+    erased_list_end: u64,
 }
 
 /// Identifies the content of the loads up to a position.
@@ -95,6 +97,8 @@ impl LoadHistory {
                 legacy_change_count,
                 empty_list_count: legacy_change_count
                     .map_or(0, |index| rows.count_empty_lists(index)),
+                erased_list_end: legacy_change_count
+                    .map_or(0, |index| rows.find_erased_list_end(index)),
             },
         }
     }
@@ -116,6 +120,12 @@ impl LoadHistory {
     /// loads. They start at the legacy change count, like the first load with the current rules.
     pub fn get_empty_list_count(root: &OwnerRoot) -> u32 {
         Self::from_root(root).extension.empty_list_count
+    }
+
+    /// Returns the change count before which the patient lists hold for no patient, because a release
+    /// of format 4 has erased their rows.
+    pub fn get_erased_list_end(root: &OwnerRoot) -> u64 {
+        Self::from_root(root).extension.erased_list_end
     }
 
     /// Returns the bytes for a root. The default history has none.
@@ -215,6 +225,17 @@ pub(crate) fn hash_retractions<'a>(
 }
 
 impl StoredRows {
+    /// Returns the end of the last list before `change_count` whose patients are erased, or 0.
+    pub(crate) fn find_erased_list_end(&self, change_count: u64) -> u64 {
+        let list = self.loads.iter().rfind(|load| {
+            load.is_patient_deletion()
+                && load.get_change_index() < change_count
+                && !load.has_patient_entries()
+                && (load.header.is_erased || load.header.key_storage == KeyStorage::Erased)
+        });
+        list.map_or(0, |load| load.end.count_changes())
+    }
+
     /// Returns the number of empty patient lists at `change_index`.
     pub(crate) fn count_empty_lists(&self, change_index: u64) -> u32 {
         let lists = self.loads.iter().filter(|load| load.is_patient_deletion() && load.is_empty());
@@ -266,6 +287,7 @@ mod tests {
                 first_rows: vec![MAX_ROW_COUNT; MAX_FIRST_ROWS],
                 legacy_change_count: Some(3 * MAX_ROW_COUNT),
                 empty_list_count: u32::MAX,
+                erased_list_end: 3 * MAX_ROW_COUNT,
             },
         };
         assert!(history.to_bytes().len() <= MAX_LOAD_HISTORY_BYTES);

@@ -149,6 +149,10 @@ impl StoreHost for Host<'_> {
         self.rules.state.record().current_root().map_or(0, LoadHistory::get_empty_list_count)
     }
 
+    fn get_erased_list_end(&self) -> u64 {
+        self.rules.state.record().current_root().map_or(0, LoadHistory::get_erased_list_end)
+    }
+
     fn get_clock_ms(&self) -> u64 {
         let state = self.context.coordinators.watch_state().borrow().clone();
         state.as_ref().unwrap_or(&self.rules.state).catalog().clock_ms()

@@ -25,7 +25,7 @@ use super::writing::{LoadWriter, write_added_records, write_changed_entries};
 use crate::declaration::{CommitRequest, Declaration, LoadMode};
 use crate::error::StoreError;
 use crate::format::block::MAX_BLOCK_ROWS;
-use crate::format::{DeclaredLoad, LoadHeader, LoadKind, Source};
+use crate::format::{DeclaredLoad, KeyStorage, LoadHeader, LoadKind, Source};
 use crate::load::{LoadId, StoredLoad};
 use crate::outcome::{LoadOutcome, Plan, Violation};
 use crate::position::Position;
@@ -176,7 +176,12 @@ fn commit_patient_deletion(
     host.access_store(|store| store.write_spellings(&spellings.changed_spellings))?;
     encode_patient_entries(keys).iter().try_for_each(|block| writer.write_key_block(block))?;
     let kind = LoadKind::Declared(DeclaredLoad { entry_count, ..describe_input(input, request) });
-    let header = LoadHeader::new(id, input.declaration.name.clone(), Source::Detached, kind);
+    let mut header = LoadHeader::new(id, input.declaration.name.clone(), Source::Detached, kind);
+    if entry_count == 0
+        && history.stored.get_position().count_changes() < host.get_erased_list_end()
+    {
+        header.key_storage = KeyStorage::Erased;
+    }
     Ok(LoadOutcome::Stored(writer.commit(header)?, plan))
 }
 

@@ -99,7 +99,10 @@ pub fn erase_unpinned_rows(
         let holder = holders.get(&entry.header.source.get_name()).copied();
         if holder == Some(index) {
             merge_key_entries(&history, index, &mut file, &mut load)?;
-        } else if entry.is_patient_deletion() && !entry.has_patient_entries() {
+        } else if entry.is_patient_deletion()
+            && !entry.has_patient_entries()
+            && entry.header.key_storage != KeyStorage::Erased
+        {
             // Only the rows that are about to be erased tell the patients of this list.
             let keys = history.read_listed_patients(host.get_patient_attribute(), index)?;
             if let LoadKind::Declared(declared) = &mut load.header.kind {

@@ -130,7 +130,7 @@ impl History {
             let mut is_valid = match load.header.key_storage {
                 KeyStorage::Own => true,
                 KeyStorage::Merged => last_holder > Some(index),
-                KeyStorage::Lost => false,
+                KeyStorage::Lost | KeyStorage::Erased => false,
             };
             if let Some(declared) = load.get_declaration() {
                 if !load.is_keyless_append() && declared.base_digest != chain.digest {

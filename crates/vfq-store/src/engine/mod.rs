@@ -73,6 +73,11 @@ pub trait StoreHost: Sync {
         0
     }
 
+    /// Returns [`crate::LoadHistory::get_erased_list_end`] of the logged root.
+    fn get_erased_list_end(&self) -> u64 {
+        0
+    }
+
     /// Returns the registry's clock.
     fn get_clock_ms(&self) -> u64;
 

@@ -49,7 +49,9 @@ impl History {
         index: usize,
     ) -> Result<Vec<i64>, FileError> {
         let load = self.get_load(index);
-        if !load.has_patient_entries() {
+        if load.header.key_storage == KeyStorage::Erased {
+            return Ok(Vec::new());
+        } else if !load.has_patient_entries() {
             let rows = self.live_rows.create_empty();
             rows.insert_ascending(load.retracted_rows.iter().copied());
             let keys = PatientColumn { rows: &self.stored, attribute }.collect_keys(&rows)?;

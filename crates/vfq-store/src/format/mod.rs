@@ -210,6 +210,8 @@ pub enum KeyStorage {
     /// An erasure has merged them into those of a later load.
     Merged,
     Lost,
+    /// A repeated patient list of format 4, whose original has lost its patients with its rows.
+    Erased,
 }
 
 /// Whether a load was stored while committed rows were missing.

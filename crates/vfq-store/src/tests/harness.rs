@@ -33,6 +33,7 @@ pub struct Site {
     pub hasher: RowHasher,
     pub legacy_change_count: u64,
     pub empty_list_count: u32,
+    pub erased_list_end: u64,
     /// The loads that the registry holds.
     pub logged: LoadDigest,
     pub reset_count: u32,
@@ -95,6 +96,10 @@ impl StoreHost for Site {
         self.empty_list_count
     }
 
+    fn get_erased_list_end(&self) -> u64 {
+        self.erased_list_end
+    }
+
     fn get_clock_ms(&self) -> u64 {
         1
     }
@@ -119,6 +124,7 @@ impl Site {
             hasher,
             legacy_change_count: 0,
             empty_list_count: 0,
+            erased_list_end: 0,
             logged,
             reset_count,
         };

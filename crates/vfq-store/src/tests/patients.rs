@@ -240,6 +240,25 @@ fn recovery_repeats_a_last_earlier_list_that_retracted_no_row() {
 }
 
 #[test]
+fn repeated_earlier_list_whose_rows_were_erased_holds_for_no_patient() {
+    let mut site = Site::new();
+    (site.legacy_change_count, site.erased_list_end) = (6, 5);
+    store_patients(&mut site, &declare(Replace, false, 1), &[1, 2, 3]);
+    store_patients(&mut site, &declare(Replace, false, 2), &[1, 2]);
+    site.store_batch(&declare_list(Delete), &build_list(&[1]));
+    site.store_batch(&declare_list(Delete), &build_list(&[2]));
+    for erased_count in 0..=3 {
+        erase_retractions(&site, erased_count).unwrap();
+        assert_eq!(site.restart(), None);
+        assert_eq!(site.get_snapshot().find_erased_list_end(6), 5);
+        let declaration = declare(Append, false, 3);
+        let rows = [1, 2].map(|patient| build_rows([10 + erased_count as i64], patient)).concat();
+        assert_eq!(site.store_batch(&declaration, &build_keyless(&rows)).omitted_count, 1);
+    }
+    assert_eq!(site.store_batch(&declare_list(Delete), &build_list(&[1])).retracted_count, 4);
+}
+
+#[test]
 fn reset_keeps_the_rules_of_the_remaining_loads() {
     for loses_load in [false, true] {
         let mut site = Site::new();
