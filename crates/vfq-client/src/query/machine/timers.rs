@@ -54,8 +54,8 @@ pub(super) const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
 /// Those bytes are not verified, so they count only until this age of the lane. A retry then still
 /// fits into [`MAX_CHECKPOINT_AGE`].
 pub(super) const MAX_TRANSFER_TIME: Duration = Duration::from_secs(7);
-/// Other results extend the wait for an owner that one coordinator has given up only until this age
-/// of the lane. Otherwise the second coordinator could make the round expire.
+/// Other results, or its work, extend the wait for an owner that one coordinator has given up only
+/// until this age of the lane. Otherwise the second coordinator could make the round expire.
 pub(super) const MAX_REPORTED_WAIT: Duration = Duration::from_secs(8);
 
 /// The grace period is at least this multiplied by the fraction of the owners that are late: 15 ms

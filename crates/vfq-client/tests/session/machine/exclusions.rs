@@ -175,9 +175,51 @@ fn coordinator_cannot_fail_a_query_by_reporting_progress_of_an_absent_owner() {
         harness.send_status(0, &[(owner, COSTLY)]);
         harness.send_status(1, &[(owner, delay)]);
         harness.deliver_all_except(&[owner]);
-        assert_eq!(harness.wait_for_decision(), 5_000);
+        assert_eq!(harness.wait_for_decision(), 8_000);
         assert_eq!(harness.take_exclusions(), Ok(vec![(owner, expected.into())]));
     }
+}
+
+#[test]
+fn owner_that_uploads_to_one_coordinator_is_awaited_although_its_other_link_is_cut() {
+    for delay in [OFFLINE, build_overdue(1_000), OwnerDelay::Missing(MissingReason::Stalled)] {
+        let (mut harness, owner) = Harness::join(0.5);
+        harness.send_status(0, &[(owner, COSTLY)]);
+        harness.send_status(1, &[(owner, delay)]);
+        harness.deliver_all_except(&[owner]);
+        harness.advance_time(7_900);
+        assert!(!harness.is_finished(), "{delay:?}");
+        harness.deliver_owners(0, &[owner]);
+        assert_eq!(harness.take_exclusions(), Ok(vec![]), "{delay:?}");
+    }
+}
+
+/// Returns how many retries coordinator 1 gets within 3 s after it has reported a deferral, while
+/// coordinator 0 reports `delay`.
+fn count_retries_after_deferral(delay: OwnerDelay) -> usize {
+    let (mut harness, owner) = Harness::join(0.5);
+    harness.send_status(0, &[(owner, COSTLY)]);
+    harness.send_status(1, &[(owner, OwnerDelay::Missing(MissingReason::SentElsewhere))]);
+    harness.deliver_all_except(&[owner]);
+    for _ in 0..10 {
+        harness.advance_time(300);
+        harness.send_status(0, &[(owner, delay)]);
+        harness.send_status(1, &[]);
+    }
+    assert!(!harness.is_finished() && harness.joins.is_empty());
+    harness.retries.iter().filter(|(coordinator, _)| *coordinator == 1).count()
+}
+
+#[test]
+fn deferring_coordinator_is_retried_once_the_other_predicts_a_late_upload() {
+    assert_eq!(count_retries_after_deferral(OwnerDelay::Backlogged), 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: an upload on the slower link is awaited for 7 s")]
+fn known_issue_faster_link_replaces_a_slow_upload() {
+    let retry_count = count_retries_after_deferral(COSTLY);
+    assert_eq!(retry_count, 1, "known issue: an upload on the slower link is awaited for 7 s");
 }
 
 #[test]

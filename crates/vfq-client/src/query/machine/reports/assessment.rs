@@ -206,10 +206,16 @@ impl LaneReports {
                 || report.find_reason().is_none()
                 || coordinator.is_down
         });
-        let is_extended =
-            is_active && (target.was_backlogged || target.is_deferred.contains(&true));
-        let progress_end =
-            self.start + if is_extended { MAX_BACKLOG_WAIT } else { PROGRESS_TIMEOUT };
+        let max_wait = if is_active && (target.was_backlogged || target.is_deferred.contains(&true))
+        {
+            MAX_BACKLOG_WAIT
+        } else if target.is_backlogged(false) {
+            // The coordinator that reports the owner as absent may only have lost its link.
+            MAX_REPORTED_WAIT
+        } else {
+            PROGRESS_TIMEOUT
+        };
+        let progress_end = self.start + max_wait;
         let deadline = self.get_progress_deadline().max(progress_end);
         let mut is_awaited = false;
         for (rank, report, coordinator) in ranks.clone().filter(|(.., other)| !other.is_down) {
