@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashSet;
+use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::OwnerId;
 use vfq_core::state::RegistryState;
 
@@ -11,6 +12,9 @@ use vfq_core::state::RegistryState;
 pub struct NoticeQueue {
     /// The size of the log whose changes have been queued.
     tree_size: u64,
+    format_version: Option<FormatVersion>,
+    /// The last index of the first state with `format_version`, or 0. No table records an upgrade.
+    upgrade_index: u64,
     queue: VecDeque<OwnerId>,
     queued_owners: FxHashSet<OwnerId>,
 }
@@ -24,7 +28,11 @@ impl NoticeQueue {
         is_connected: impl Fn(&OwnerId) -> bool,
         limit: usize,
     ) -> Vec<(OwnerId, u64)> {
-        let catalog_index = state.catalog().changed_at();
+        let format_version = state.catalog().format_version();
+        if self.format_version.replace(format_version).is_some_and(|known| known < format_version) {
+            self.upgrade_index = state.tree_size() - 1;
+        }
+        let catalog_index = state.catalog().changed_at().max(self.upgrade_index);
         let affected_owners: Vec<OwnerId> = if catalog_index >= self.tree_size {
             (0..state.owners().len() as u32).map(OwnerId).collect()
         } else {
@@ -38,5 +46,26 @@ impl NoticeQueue {
             (owner, catalog_index.max(state.get_owner_changed_at(owner).unwrap_or(0)) + 1)
         };
         self.queue.drain(..limit.min(self.queue.len())).map(take_notice).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vfq_core::entry::Action;
+    use vfq_replica::testing::{TestRegistry, derive_key};
+
+    use super::*;
+
+    #[test]
+    fn notifies_every_owner_once_of_an_upgrade_that_changes_no_record() {
+        let mut registry = TestRegistry::with_format_version(2, FormatVersion::V4);
+        let mut queue = NoticeQueue::default();
+        queue.take_notices(registry.state(), |_| true, 2);
+        let upgrade = Action::Upgrade(FormatVersion::CURRENT);
+        registry.submit_action(upgrade, &derive_key("steward", 0)).unwrap();
+        let size = registry.state().tree_size();
+        assert_eq!(queue.take_notices(registry.state(), |_| true, 1), [(OwnerId(0), size)]);
+        registry.seal(Vec::new());
+        assert_eq!(queue.take_notices(registry.state(), |_| true, 2), [(OwnerId(1), size)]);
     }
 }
