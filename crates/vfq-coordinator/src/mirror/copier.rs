@@ -133,6 +133,10 @@ impl Copier {
         trust: &Trust,
     ) -> io::Result<Infallible> {
         let mut updates = mirror.log_updates.subscribe();
+        // A node without a quorum serves a log of any age, which may lack what this copy has lost.
+        if !self.copy.is_complete() {
+            mirror.wait_for_first_nonce().await;
+        }
         loop {
             let fetch = async |links: Arc<[Link]>| fetch_snapshot(mirror, &links, trust).await;
             let snapshot = registry.run_with_links(fetch).await;

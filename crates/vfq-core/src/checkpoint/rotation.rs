@@ -191,8 +191,12 @@ impl RegistryKeySet {
     }
 
     /// Returns whether a party that has seen `known` replaces it with this set.
+    ///
+    /// An abandoned history can have a higher `sequence` than the next epoch, so a set of an earlier
+    /// epoch needs a later signer.
     pub fn supersedes(&self, known: &Self) -> bool {
-        self.compare(known).is_some_and(Ordering::is_gt)
+        let is_abandoned = self.epoch.number < known.epoch.number && known.continues_steward(self);
+        !is_abandoned && self.compare(known).is_some_and(Ordering::is_gt)
     }
 
     /// Returns whether a party that has seen `known` rejects this set.

@@ -87,7 +87,7 @@ impl SharedCopy {
     }
 
     /// Returns whether the copy is neither empty, damaged nor restored.
-    pub(super) fn is_complete(&self) -> bool {
+    pub fn is_complete(&self) -> bool {
         self.is_complete.load(Ordering::Relaxed)
     }
 
@@ -211,6 +211,8 @@ impl CopyStore {
     }
 
     /// Durably continues from the verified `snapshot`. The blocks that it skips become missing.
+    ///
+    /// The copy is complete afterwards, so `snapshot` must include all that it has ever confirmed.
     pub fn install_snapshot(&mut self, snapshot: SignedSnapshot) -> io::Result<()> {
         let held_head = self.snapshot.as_ref().map(|held| held.head.clone()).unwrap_or_default();
         self.get_archive(&snapshot.head).mark_missing_unless_shared(&self.get_archive(&held_head));

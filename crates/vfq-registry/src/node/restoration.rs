@@ -24,7 +24,10 @@ impl Node {
         environment: &mut dyn Environment,
     ) -> Result<CopyResponse, RequestError> {
         // A node that has lost a rotation of the steward's key would otherwise refuse the new key.
-        if let CopyRequest::Report { checkpoint: Some(checkpoint), .. } = &request {
+        // Other changes are not adopted, because an epoch that the node has missed may lack them.
+        if let CopyRequest::Report { checkpoint: Some(checkpoint), .. } = &request
+            && !self.key_set.body.continues_steward(&checkpoint.key_set.body)
+        {
             self.adopt_later_key_set(&checkpoint.key_set, environment);
         }
         let is_steward = client_key

@@ -117,3 +117,16 @@ fn released_network_adds_recovery_keys_after_its_upgrade() {
     assert_rejected!(registry, registry.build_rotation(1, &keys, 4), Rejection::InvalidSignature);
     registry.submit(&registry.build_rotation(1, &keys, 2)).unwrap();
 }
+
+#[test]
+fn key_set_of_an_earlier_epoch_supersedes_only_with_a_later_signer() {
+    let registry = TestRegistry::new(1);
+    let first = registry.state().catalog().key_set().body.clone();
+    let mut recovered = RegistryKeySet { sequence: 1, ..first.clone() };
+    recovered.epoch.number = 1;
+    let abandoned = RegistryKeySet { sequence: 2, ..first.clone() };
+    assert!(abandoned.supersedes(&first) && !abandoned.supersedes(&recovered));
+    let rotation = registry.build_rotation(1, &[derive_key("steward", 0)], 0);
+    let Write::InstallKeySet(rotated) = rotation else { unreachable!() };
+    assert!(rotated.body.supersedes(&recovered));
+}

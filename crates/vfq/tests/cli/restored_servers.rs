@@ -101,6 +101,28 @@ fn nodes_on_old_disk_images_take_no_empty_copy_as_evidence() {
 }
 
 #[test]
+fn node_without_a_quorum_completes_no_empty_or_restored_copy() {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    COORDINATORS.iter().for_each(|name| deployment.kill_server(name));
+    let [empty, restored] = COORDINATORS.map(|name| get_copy_directory(&deployment, name));
+    fs::remove_dir_all(empty).unwrap();
+    let path = restored.join("copy.wal");
+    vfq_files::write_atomically(&path, &fs::read(&path).unwrap()).unwrap();
+    // r0 keeps serving its log, and nothing shows that r1 and r2 had no later one.
+    cut_power(&mut deployment, &NODES[1..]);
+    fs::remove_dir_all(deployment.get_path("r1/data")).unwrap();
+    ["r1", "c0", "c1"].iter().for_each(|name| deployment.start_server(name));
+    wait_until_recovery_is_required(&deployment, "r1");
+    let command = format!("steward recover {STEWARD}");
+    deployment.run_command(&command).assert_failure(5, r#"["c0", "c1"] have sent no copy"#);
+
+    deployment.repeat_command(&format!("{command} --accept-loss"));
+    COORDINATORS.iter().for_each(|name| deployment.wait_until_ready(name));
+    let report = deployment.recover_network();
+    assert!(report.starts_with("Started"), "{report}");
+}
+
+#[test]
 fn recovery_refuses_a_restored_copy_and_names_the_pins_among_its_losses() {
     let mut deployment = Deployment::start(FormatVersion::CURRENT);
     COORDINATORS.iter().for_each(|name| deployment.kill_server(name));
@@ -249,4 +271,27 @@ fn accepted_loss_repeats_a_revocation_that_a_longer_fork_lacks() {
     fs::write(path, published).unwrap();
     let report = deployment.repeat_command(&format!("steward recover {STEWARD} --accept-loss"));
     assert!(report.contains("revocation of owner \"clinic\". The new epoch repeats"), "{report}");
+}
+
+#[test]
+fn restarted_nodes_ignore_the_key_set_of_an_abandoned_history() {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    deployment.kill_server("c0");
+    back_up_nodes(&mut deployment, &NODES);
+    let (directory, backup) = (deployment.get_path("steward"), deployment.get_path("old"));
+    copy_directory(&directory, &backup);
+    // Two changes exceed the sequence of the next epoch, and the load puts them in the copy of c1.
+    (0..2).for_each(|_| deployment.rotate_node_key("r2"));
+    deployment.ingest_text("clinic", "age\n1\n");
+    ["clinic", "c1"].iter().for_each(|name| deployment.kill_server(name));
+    copy_directory(&backup, &directory);
+    restore_nodes(&mut deployment, &NODES);
+    deployment.start_server("c0");
+    deployment.repeat_command(&format!("steward recover {STEWARD} --accept-loss"));
+    deployment.wait_until_all_nodes_are_current();
+
+    cut_power(&mut deployment, &NODES);
+    NODES.iter().chain(&["c1"]).for_each(|name| deployment.start_server(name));
+    NODES.iter().for_each(|name| deployment.wait_until_ready(name));
+    deployment.repeat_command(&format!("steward set-retraction-quota {STEWARD} 0 7"));
 }
