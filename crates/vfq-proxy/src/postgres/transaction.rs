@@ -44,9 +44,12 @@ impl Transaction {
     }
 
     /// Drivers that undo only a failed statement roll back to their savepoint when they see `Error`.
+    /// Without a savepoint that status helps none, and ADBC would refuse every further statement.
     pub fn status(&self) -> TransactionStatus {
         match self.status {
-            TransactionStatus::Transaction if self.has_last_statement_failed => {
+            TransactionStatus::Transaction
+                if self.has_last_statement_failed && !self.savepoints.is_empty() =>
+            {
                 TransactionStatus::Error
             }
             status => status,
