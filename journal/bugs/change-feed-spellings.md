@@ -15,3 +15,6 @@
 - **Cost:** A key with such a fraction is hashed and spooled twice. A dry run of 2 million such rows took 0.44 s instead of
   0.30 s, and one with other keys 0.31 s instead of 0.32 s (medians of 11, test profile, 32 shared cores).
   If a tombstone of a key's written form can reject a record, the stored keys are read once more.
+
+A later model tester found that `--delete-if status=1.000` also deleted the status `1`, because only the field was checked for ambiguity. The rule's text
+is checked too, in `three_zeros_that_can_be_a_group_require_the_decimal_separator`.

@@ -147,7 +147,10 @@ impl KeyReader {
             let matches_text =
                 |has_groups| rule.matches_field(text, has_groups, self.has_legacy_rules);
             let is_match = matches_text(self.has_groups());
-            if self.is_ambiguous(text) && is_match != matches_text(true) {
+            let mut texts = rule.deleted_texts.iter().chain(&rule.kept_texts);
+            if (self.is_ambiguous(text) || texts.any(|it| self.is_ambiguous(it.as_bytes())))
+                && is_match != matches_text(true)
+            {
                 row.error = Some((index, KeyError::AmbiguousZeros));
             }
             row.is_deleted |= is_match;
