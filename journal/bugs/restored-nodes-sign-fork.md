@@ -9,3 +9,5 @@
 - **Tests:** The four `nodes_` tests in `crates/vfq/tests/cli/restored_servers.rs`.
 - **Cost:** A power loss needs the steward if a coordinator has lost its copy, or if a majority has read-only key directories or
   moved data.
+
+A majority that is replaced under new keys has no markers either, so it now needs `steward recover`, even beside an intact node.

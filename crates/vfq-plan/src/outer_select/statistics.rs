@@ -33,8 +33,7 @@ pub fn compute_aggregate<'a, 'b: 'a>(
                 row.count_selection(filter),
                 operand_count,
             ]));
-            let is_key = trace.count == 0 && cell.to_float() != Some(0.0);
-            group_counts.push(if is_key { row.group_count } else { 0 });
+            group_counts.push(if trace.reads_key { row.group_count } else { 0 });
             values.push(TracedCell { cell, trace });
         }
     }
@@ -48,6 +47,7 @@ pub fn compute_aggregate<'a, 'b: 'a>(
     let selection_count =
         differences.unite_counts(selection_counts.into_iter().map(|it| (it, false)));
     result.trace.count = find_least_count([result.trace.count, selection_count]);
+    result.trace.is_formula |= selection_count > 0;
     Ok((result, key_count))
 }
 

@@ -112,7 +112,8 @@ impl<'a> GroupTraces<'a> {
         };
         // A sum of zeros reveals the value of each of its records.
         let (_, [count, _]) = if counts.0 > 0 { counts } else { all };
-        let trace = Trace { product, count, reads_window: false, is_formula: false };
+        let trace =
+            Trace { product, count, reads_window: false, is_formula: false, reads_key: false };
         self.aggregates.push(((term, filter_index), trace.clone()));
         trace
     }
@@ -142,7 +143,13 @@ impl<'a> GroupTraces<'a> {
             _ => (Term::Sum(attribute), nonzero),
         };
         let product = self.add_factor(kind, cell, counts, differences);
-        Trace { product, count: nonzero.1[0], reads_window: false, is_formula: false }
+        Trace {
+            product,
+            count: nonzero.1[0],
+            reads_window: false,
+            is_formula: false,
+            reads_key: false,
+        }
     }
 
     fn add_factor(

@@ -25,13 +25,15 @@ pub(super) struct Trace {
     pub reads_window: bool,
     /// Whether the value is computed, and so can be 0 or NULL although patients contribute to it.
     pub is_formula: bool,
+    /// Whether the value is a group's key, or is computed from the value of one.
+    pub reads_key: bool,
 }
 
 impl Trace {
     /// Returns the trace of `cell`, if that is no function of counts and sums.
     pub fn from_cell(cell: &Cell, count: u64) -> Self {
         let product = Product::from_constant(cell.to_float().unwrap_or(0.0));
-        Self { product, count, reads_window: false, is_formula: false }
+        Self { product, count, reads_window: false, is_formula: false, reads_key: false }
     }
 
     /// Traces `cell`, which is `weight` times the sum of `values`. Without a `weight`, it is another
@@ -78,7 +80,14 @@ pub(super) trait TermTraces {
     }
 
     fn trace_term(&self, term: Term) -> Trace {
-        self.get_trace(term).cloned().unwrap_or_else(|| Trace::from_cell(&self.get_cell(term), 0))
+        self.get_trace(term).cloned().unwrap_or_else(|| Trace {
+            reads_key: self.reads_key(term),
+            ..Trace::from_cell(&self.get_cell(term), 0)
+        })
+    }
+
+    fn reads_key(&self, term: Term) -> bool {
+        self.get_trace(term).map_or(!matches!(term, Term::Constant { .. }), |it| it.reads_key)
     }
 
     fn get_cell(&self, term: Term) -> Cell {
@@ -94,6 +103,7 @@ pub(super) trait TermTraces {
         differences: &mut Differences,
     ) -> Trace {
         let (mut operands, mut remaining_counts) = (operation.list_operands(), Vec::new());
+        let mut reads_key = operands.iter().any(|&term| self.reads_key(term));
         let get_product = |term| self.trace_term(term).product;
         let cell = self.get_cell(Term::Formula(index));
         let product = match *operation {
@@ -108,6 +118,7 @@ pub(super) trait TermTraces {
                     self.get_values().evaluate_condition(condition) != Ok(false)
                 });
                 operands.extend(branch.map(|branch| branch.1));
+                reads_key = branch.is_some_and(|branch| self.reads_key(branch.1));
                 branch.map(|branch| get_product(branch.1))
             }
             Operation::Arithmetic(operator, left, right) => {
@@ -132,6 +143,7 @@ pub(super) trait TermTraces {
             count: find_least_count(traces().map(|trace| trace.count).chain(remaining_counts)),
             reads_window: traces().any(|trace| trace.reads_window),
             is_formula: true,
+            reads_key,
         }
     }
 

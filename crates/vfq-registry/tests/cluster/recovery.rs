@@ -128,7 +128,7 @@ async fn does_not_restart_the_history_of_a_single_damaged_node() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn replaces_a_minority_under_new_keys_but_a_majority_only_with_a_new_epoch() {
+async fn replaces_a_minority_under_new_keys_but_such_a_majority_waits_for_the_steward() {
     let (mut cluster, receipt) = start_with_history(3).await;
     let mut key_set = cluster.genesis.key_set.clone();
     for (role, dead_nodes) in [("first replacement", 0..1), ("second replacement", 1..3)] {

@@ -307,8 +307,17 @@ fn row_that_a_condition_selects_rests_on_the_tested_values() {
     ] {
         assert_eq!(owner.list_masking_counts(&format!("SELECT {output} FROM {BY_GROUP}")), [1]);
     }
-    for (output, expected) in [("MIN(k)", &[60][..]), ("MAX(k)", &[1]), ("MAX(k) OVER ()", &[1; 4])]
-    {
+    let sql =
+        format!("SELECT k FROM {BY_GROUP} GROUP BY k HAVING COUNT(*) FILTER (WHERE n = 15) > 0");
+    assert_eq!(list_counts(&sql, |row| row.selection_count), [1]);
+    for (output, expected) in [
+        ("MIN(k)", &[60][..]),
+        ("MAX(k)", &[1]),
+        ("MAX(k) OVER ()", &[1; 4]),
+        ("MAX(CASE WHEN n > 0 THEN k END)", &[1]),
+        ("MAX(k - 4)", &[1]),
+        ("SUM(CASE WHEN k = 4 THEN 1 ELSE 0 END)", &[0]),
+    ] {
         assert_eq!(
             list_counts(&format!("SELECT {output} FROM {BY_GROUP}"), |row| row.group_count),
             expected
