@@ -48,12 +48,9 @@ In its first 20 s, such an owner delays queries by up to 5 s. None fails.
 
 Only the last was built. An ordinary retry could cross the deferral and cause the second upload, so a retry now says whether it has seen one.
 
-The coordinator that receives the upload knows its rate, and its size from the first part. So it, and not the owner, whose socket buffers
-hide the rate at first, [predicts an upload that would miss the round](bugs/slow-link-fails-large-result.md).
-
 ## What remains
 
-- An upload that fits into the round is awaited for 7 s even if the other link is faster. Only a second upload could tell that, and it
+- An upload is awaited for 7 s [even if the other link is faster](bugs/slow-link-fails-large-result.md). Only a second upload could tell that, and it
   would halve the rate of a shared uplink.
 - An owner that is silent for about 300 ms is still excluded. A pause looks like a crash.
 - An honest owner that is over 20 times slower than the estimate is excluded once its budget is spent, or after 5 s.

@@ -1,4 +1,4 @@
-# A slow link to one coordinator failed a large result
+# A slow link to one coordinator fails a large result
 
 **Found by:** A model tester of the rules for late owners.
 
@@ -7,11 +7,9 @@ taken 4 to 5 s while owners uploaded every late reply twice.
 
 **Cause:** The client asked the second coordinator again only after 7 s, whatever the rate of the first upload.
 
-**Fix:** The coordinator reads the reply's size from its first part. After 2 s, it reports `Backlogged` if the mean rate predicts over
-9 s, and the client then asks the other coordinator at once.
+**Not fixed.** One attempt, commit `2a3f4fdf`, had the coordinator predict the end of an upload from its first 2 s, and give up if that was over 9 s
+away. A model tester showed two worse faults with it, so it was undone. An upload that started slowly beside a cut link excluded its owner after
+2.3 s. One stall of 1.1 s started a second upload on a shared uplink, after which both were late and the query failed. A prediction must only
+start the retry, without ending the wait for the first upload, and that needs a new status.
 
-**Tests:** `upload_that_is_predicted_to_take_over_9_s_is_backlogged_after_2_s` and
-`deferring_coordinator_is_retried_once_the_other_predicts_a_late_upload`.
-
-**Cost:** That call takes about 7 s on a loaded machine, and failed once when the machine was overloaded. An upload that would have become
-faster can lose its round. A slow upload that fits into the round is still awaited: `known_issue_faster_link_replaces_a_slow_upload`.
+**Test:** `known_issue_faster_link_replaces_a_slow_upload`.

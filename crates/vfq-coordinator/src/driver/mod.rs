@@ -189,9 +189,6 @@ impl Driver {
             OwnerEvent::Outcome(connection, lane, outcome) => {
                 self.machine.handle_outcome(now, connection, lane, outcome)
             }
-            OwnerEvent::UploadStart { connection, lane, size_bytes } => {
-                self.machine.handle_upload_start(now, connection, lane, size_bytes);
-            }
             OwnerEvent::Progress { connection, lane, received_bytes } => {
                 self.machine.handle_progress(now, connection, lane, received_bytes);
             }

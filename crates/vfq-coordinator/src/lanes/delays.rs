@@ -63,10 +63,6 @@ impl DelayBudgets {
         now: Duration,
     ) -> Option<(Delay, Option<Duration>)> {
         let overdue_time = queue.overdue_time?;
-        // Clients then ask the other coordinator, whose link may be faster.
-        if queue.find_late_upload(now) == Some(lane.round) {
-            return Some((Delay::Backlogged, None));
-        }
         // A shorter explanation would delay clients until the next status, and so beyond its end.
         if let Some(end) = self.explain_delay(owner, queue, lane, now + MIN_STATUS_INTERVAL, now) {
             return Some((Delay::Evaluating { is_costly: true }, Some(end)));

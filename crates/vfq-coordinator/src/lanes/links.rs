@@ -6,12 +6,12 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use vfq_core::ids::OwnerId;
 use vfq_core::round::{Lane, RoundId};
-use vfq_protocol::limits::{MAX_PROOF_BYTES, REPLY_PART_BYTES};
+use vfq_protocol::limits::REPLY_PART_BYTES;
 use vfq_protocol::proofs::MissingReason;
 
 use super::timing::{
     COST_TOLERANCE, EVALUATION_TIMEOUT, MAX_REPLY_TIME_SAMPLE, MAX_UNANSWERED_BYTES,
-    MAX_UNANSWERED_REQUESTS, MIN_RATE_SAMPLE_TIME, PRIMARY_MARGIN, REPLY_BYTE_TIME, STALL_TIMEOUT,
+    MAX_UNANSWERED_REQUESTS, PRIMARY_MARGIN, REPLY_BYTE_TIME, STALL_TIMEOUT,
 };
 
 /// Names one connection of an owner.
@@ -54,18 +54,8 @@ pub struct RequestQueue {
     part_due_time: Duration,
     /// Whether the last timed part was late. The first part of a reply is not timed.
     is_below_min_rate: bool,
-    /// The next reply, once its first part has arrived.
-    upload: Option<Upload>,
     /// The smoothed reply time, apart from the lanes' estimated costs.
     pub mean_reply_time: Option<Duration>,
-}
-
-struct Upload {
-    first_part_time: Duration,
-    /// The size that the first part announces.
-    size_bytes: usize,
-    /// When the last part arrives at the mean rate so far.
-    predicted_end: Option<Duration>,
 }
 
 #[derive(Clone, Copy)]
@@ -176,7 +166,7 @@ impl RequestQueue {
         let transfer_time = REPLY_BYTE_TIME * size_bytes.min(request.max_reply_bytes) as u32;
         let [estimated, tolerated] = [estimated, tolerated].map(|end| now.min(end + transfer_time));
         self.work_end = WorkEnd { estimated, tolerated };
-        (self.overdue_time, self.received_bytes, self.upload) = (None, 0, None);
+        (self.overdue_time, self.received_bytes) = (None, 0);
         // A punctual owner that is then paused must cost clients only the grace period.
         let reply_time = self.mean_reply_time.unwrap_or_default() + PRIMARY_MARGIN;
         let is_next_due =
@@ -204,15 +194,6 @@ impl RequestQueue {
         new_bytes
     }
 
-    /// Records that the first part of a reply of `size_bytes` has arrived at `now`.
-    pub fn start_upload(&mut self, size_bytes: usize, now: Duration) {
-        self.upload = self.requests.front().map(|request| Upload {
-            first_part_time: now,
-            size_bytes: size_bytes.min(request.max_reply_bytes).min(MAX_PROOF_BYTES),
-            predicted_end: None,
-        });
-    }
-
     /// Lets the `size_bytes` from [`Self::count_new_bytes`] explain the time that they take at the
     /// minimum rate, unless the reply is behind that rate. A fast transfer saves at most
     /// [`STALL_TIMEOUT`] for later.
@@ -228,22 +209,6 @@ impl RequestQueue {
         if !self.is_below_min_rate {
             self.transfer_end = self.part_due_time;
         }
-        if let Some(upload) = &mut self.upload
-            && timed_bytes > 0
-            && now >= upload.first_part_time + MIN_RATE_SAMPLE_TIME
-        {
-            let remaining_bytes = upload.size_bytes.saturating_sub(self.received_bytes);
-            let ratio = remaining_bytes as f64 / timed_bytes as f64;
-            upload.predicted_end = Some(now + (now - upload.first_part_time).mul_f64(ratio));
-        }
-    }
-
-    /// Returns the round of a reply that is arriving at `now` at the minimum rate or more, but is
-    /// predicted to take longer than [`EVALUATION_TIMEOUT`] since its request.
-    pub fn find_late_upload(&self, now: Duration) -> Option<RoundId> {
-        let (end, request) = (self.upload.as_ref()?.predicted_end?, self.requests.front()?);
-        (now < self.transfer_end && end > request.send_time + EVALUATION_TIMEOUT)
-            .then_some(request.round)
     }
 
     /// Returns until when the owner's queued work explains the delay of the oldest request.

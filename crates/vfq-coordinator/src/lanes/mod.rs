@@ -219,20 +219,6 @@ impl LaneMachine {
         }
     }
 
-    /// Records that the first part of the owner's next reply in `lane` has arrived, and announces
-    /// `size_bytes`.
-    pub fn handle_upload_start(
-        &mut self,
-        now: Duration,
-        connection: ConnectionId,
-        lane: Lane,
-        size_bytes: usize,
-    ) {
-        if let Some(queue) = self.context.links.get_queue(connection, lane) {
-            queue.start_upload(size_bytes, now);
-        }
-    }
-
     /// Records that the owner has reported progress on `lane`, or that a large message is arriving.
     /// `received_bytes` of its next reply in `lane` have arrived so far.
     pub fn handle_progress(
@@ -247,10 +233,8 @@ impl LaneMachine {
         let mut has_changed = queue.progress_time.replace(now).is_none();
         let new_bytes = queue.count_new_bytes(received_bytes);
         if new_bytes > 0 && delay_budgets.charge_bytes(connection.owner, lane, new_bytes) {
-            let late_round = queue.find_late_upload(now);
             has_changed |= queue.transfer_end <= now;
             queue.credit_bytes(new_bytes, now);
-            has_changed |= queue.find_late_upload(now) != late_round;
         }
         if has_changed {
             self.wake_overdue_lanes(connection, lane);

@@ -28,8 +28,6 @@ pub const EVALUATION_TIMEOUT: Duration = Duration::from_secs(9);
 pub const COST_TOLERANCE: u32 = 20;
 /// The time that each byte of a reply explains: 0.5 Mbit/s, since two connections share an uplink.
 pub const REPLY_BYTE_TIME: Duration = EVIDENCE_BYTE_TIME.saturating_mul(2);
-/// The least time over which the rate of a reply is measured before it predicts the reply's end.
-pub const MIN_RATE_SAMPLE_TIME: Duration = Duration::from_secs(2);
 /// Further bytes of an owner in a lane explain no time, until one of its results is logged.
 pub const MAX_UNLOGGED_BYTES: usize = 4 * MAX_PROOF_BYTES;
 /// The unexplained time for which an owner that makes progress is awaited in one burst.

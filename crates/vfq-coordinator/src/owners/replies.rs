@@ -23,7 +23,6 @@ const PROGRESS_EVENT_INTERVAL: Duration = Duration::from_millis(100);
 pub enum OwnerEvent {
     Serving(ConnectionId, bool),
     Disconnection(ConnectionId),
-    UploadStart { connection: ConnectionId, lane: Lane, size_bytes: usize },
     Progress { connection: ConnectionId, lane: Lane, received_bytes: usize },
     Outcome(ConnectionId, Lane, Result<Bytes, MissingReason>),
 }
@@ -99,13 +98,6 @@ impl ReplyReader {
                         size_bytes,
                         max_bytes: MAX_CLIENT_FRAME_BYTES,
                     });
-                }
-                // The encoding of `Outcome::Proof` starts with the variant index 0 and the length.
-                if partial_outcomes.is_empty()
-                    && let Some(Ok((0, size_bytes))) = decode_items::<(u32, usize)>(&part).next()
-                {
-                    let connection = self.id;
-                    batch.events.push(OwnerEvent::UploadStart { connection, lane, size_bytes });
                 }
                 partial_outcomes.extend_from_slice(&part);
                 self.record_transfer(batch);

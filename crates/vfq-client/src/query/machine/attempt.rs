@@ -61,7 +61,14 @@ impl Attempt {
         let verifier = plan.bind(round.state()).ok_or(Outcome::StalePlan)?;
         let grace_period = plan.options.grace_period;
         let build_lane = |lane| {
-            LaneResults::new(now, round.routes(), lane, &verifier, pair_keys.clone(), grace_period)
+            LaneResults::new(
+                (now, now - signed_at),
+                round.routes(),
+                lane,
+                &verifier,
+                pair_keys.clone(),
+                grace_period,
+            )
         };
         let lanes =
             LaneVerifier::for_scans(&round, locations).into_iter().map(build_lane).collect();

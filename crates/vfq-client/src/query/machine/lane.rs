@@ -42,7 +42,7 @@ struct ReceivedEntry {
 impl LaneResults {
     /// Expects the results that `answer` needs of the lane of `verifier`.
     pub fn new(
-        now: Instant,
+        (now, join_time): (Instant, Duration),
         routes: &Routes,
         verifier: LaneVerifier,
         answer: &AnswerVerifier,
@@ -60,7 +60,7 @@ impl LaneResults {
         owners.sort();
         owners.dedup();
         let is_shared = verifier.scans().iter().any(|scan| scan.is_shared());
-        let reports = LaneReports::new(now, routes, owners, is_shared, grace_period);
+        let reports = LaneReports::new((now, join_time), routes, owners, is_shared, grace_period);
         Self { reports, verifier, pair_keys, scans, entries: Vec::new() }
     }
 

@@ -181,6 +181,21 @@ fn coordinator_cannot_fail_a_query_by_reporting_progress_of_an_absent_owner() {
 }
 
 #[test]
+fn slow_join_shortens_the_wait_for_an_absent_owner_so_that_the_round_does_not_expire() {
+    for (join_ms, expected_ms) in [(2_500, 8_000), (4_900, 9_900)] {
+        let mut harness = Harness::start(0.5);
+        harness.advance_time(join_ms);
+        harness.open_round(|_| ());
+        let owner = harness.round().list_primary_owners(0)[0];
+        harness.send_status(0, &[(owner, COSTLY)]);
+        harness.send_status(1, &[(owner, OFFLINE)]);
+        harness.deliver_all_except(&[owner]);
+        assert_eq!(harness.wait_for_decision(), expected_ms);
+        assert_eq!(harness.take_exclusions(), Ok(vec![(owner, "offline".into())]));
+    }
+}
+
+#[test]
 fn owner_that_uploads_to_one_coordinator_is_awaited_although_its_other_link_is_cut() {
     for delay in [OFFLINE, build_overdue(1_000), OwnerDelay::Missing(MissingReason::Stalled)] {
         let (mut harness, owner) = Harness::join(0.5);
@@ -211,7 +226,7 @@ fn count_retries_after_deferral(delay: OwnerDelay) -> usize {
 }
 
 #[test]
-fn deferring_coordinator_is_retried_once_the_other_predicts_a_late_upload() {
+fn deferring_coordinator_is_retried_once_the_other_abandons_the_lane() {
     assert_eq!(count_retries_after_deferral(OwnerDelay::Backlogged), 1);
 }
 

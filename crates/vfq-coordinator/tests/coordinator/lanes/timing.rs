@@ -232,21 +232,6 @@ fn upload_below_the_minimum_rate_explains_no_delay_after_its_first_part() {
 }
 
 #[test]
-fn upload_that_is_predicted_to_take_over_9_s_is_backlogged_after_2_s() {
-    let costly = Evaluating { is_costly: true };
-    for (part_count, expected) in [(17, costly), (20, Backlogged), (usize::MAX >> 15, Backlogged)] {
-        let (mut simulation, owner) = start_network();
-        simulation.owners[owner.index()].fault = Some(OwnerFault::Stall);
-        let queries = [(); 2].map(|()| simulation.run_query(100));
-        let (now, machine) = (simulation.now(), &mut simulation.machines[0]);
-        machine.handle_upload_start(now, get_connection(owner), Lane::Fast, part_count << 15);
-        let delays = upload_parts(&mut simulation, (owner, &queries[0]), 32 << 10, 6);
-        assert_eq!(delays, [costly, costly, costly, costly, expected, expected], "{part_count}");
-        assert_eq!(simulation.verify_delivery(&queries[1], 0, 0).delays[&owner], costly);
-    }
-}
-
-#[test]
 fn lane_that_is_abandoned_behind_an_upload_is_backlogged_only_after_the_owners_timeout() {
     for (part_count, expected) in [(4, Missing(Stalled)), (12, Backlogged)] {
         let (mut simulation, owner) = start_network();

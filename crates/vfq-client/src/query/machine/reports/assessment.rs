@@ -210,8 +210,9 @@ impl LaneReports {
         {
             MAX_BACKLOG_WAIT
         } else if target.is_backlogged(false) {
-            // The coordinator that reports the owner as absent may only have lost its link.
-            MAX_REPORTED_WAIT
+            // The coordinator that reports the owner as absent may only have lost its link. The
+            // round expires by the time of its request, so the join counts against this wait.
+            MAX_REPORTED_WAIT.saturating_sub(self.join_time).max(PROGRESS_TIMEOUT)
         } else {
             PROGRESS_TIMEOUT
         };

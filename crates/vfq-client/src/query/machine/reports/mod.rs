@@ -38,6 +38,8 @@ const REDIALING: Report = Report::Missing(ReportedReason::Unreachable);
 /// The reports of all coordinators for one lane of one request.
 pub(super) struct LaneReports {
     start: Instant,
+    /// The time from the signing of the request until `start`.
+    join_time: Duration,
     is_shared: bool,
     grace_period: Duration,
     routes: Routes,
@@ -109,7 +111,7 @@ struct Coordinator {
 impl LaneReports {
     /// Expects a result of each of `owners`, which must be ascending and have routes.
     pub fn new(
-        now: Instant,
+        (now, join_time): (Instant, Duration),
         routes: &Routes,
         owners: Vec<OwnerId>,
         is_shared: bool,
@@ -125,6 +127,7 @@ impl LaneReports {
         }
         Self {
             start: now,
+            join_time,
             is_shared,
             grace_period,
             routes: routes.clone(),
