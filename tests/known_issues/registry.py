@@ -227,3 +227,51 @@ def known_issue_owner_follows_an_epoch_from_the_copy_of_the_steward(network, is_
     poll_until(lambda: network.ingest_rows("o0", claims, check=False).returncode == 0, 30)
     rows = [network.count_rows(75), network.count_rows(0, analyst="bob")]
     return rows == [[[200]]] * 2, f"rows {rows} for the analyst who has joined, and for the other"
+
+
+@declare_issue(r"rows None.*commit its nonce", on_request="slow")
+def known_issue_registry_resumes_with_a_node_that_has_an_abandoned_key_set(network, is_control):
+    """r0 and its peers refuse each other's key sets, and recovery needs equal sequences."""
+    create_network(network)
+    network.run_steward("set-retraction-quota", 0, 500)
+    network.stop_processes("c0")
+    backup_directory = network.directory / "backup"
+    shutil.copytree(network.directory / "steward", backup_directory / "steward")
+    for name in ("r1", "r2"):
+        network.stop_processes(name)
+        shutil.copytree(
+            network.directory / name,
+            backup_directory / name,
+            ignore=shutil.ignore_patterns("*.used"),
+        )
+        network.start_servers(name)
+        network.wait_until_ready(name)
+    if is_control:
+        network.run_steward("set-retraction-quota", 0, 501)
+    else:
+        add_node(network, "r3", "enroll")
+        network.run_steward("revoke", "r3")
+    # r0 and c1 must store the last change, which the restore abandons.
+    time.sleep(2)
+
+    network.simulate_power_loss(*network.processes)
+    for name in ("r1", "r2", "steward"):
+        shutil.rmtree(network.directory / name)
+        shutil.copytree(backup_directory / name, network.directory / name)
+    network.start_servers("r1", "r2", "c0")
+    network.run_steward("recover", "--accept-loss")
+    network.start_servers("o0")
+    network.require_answer(COUNT_SQL)
+    network.start_servers("r0", "c1")
+    # With the abandoned key set, r0 never becomes ready.
+    network.run_as("r0", "ready", "--timeout=10", check=False)
+    network.require_answer(COUNT_SQL)
+
+    network.simulate_power_loss(*NODES, *COORDINATORS)
+    network.start_servers(*NODES, *COORDINATORS)
+    is_resumed, description = check_resumption(network, 30, "r1")
+    if not is_resumed:
+        # The remedy that README.md names.
+        network.run_steward("recover")
+        assert network.require_answer(COUNT_SQL)["rows"] == [[100]]
+    return is_resumed, description
