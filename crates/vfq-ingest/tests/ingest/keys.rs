@@ -298,8 +298,7 @@ fn three_zeros_that_can_be_a_group_require_the_decimal_separator() {
     let grouped = read_row("2.000;1;2.000", "--decimal-separator comma").unwrap();
     assert!(grouped.key_aliases.is_empty() && !grouped.is_deleted.contains(&true));
     assert!(read_row("2;1.000;1", "--decimal-separator comma").unwrap_err().contains("version"));
-    let result =
-        read_batches("id;code;age\n2;1;4\n".to_owned(), &format!("{KEY} --delete-if code=1.000"));
+    let result = read_batches("id;code;age\n2;1;4\n", &format!("{KEY} --delete-if code=1.000"));
     assert!(result.unwrap_err().contains("--decimal-separator point"));
 
     let settings = ReadSettings { has_legacy_rules: true, ..create_settings(&parse_options(KEY)) };
