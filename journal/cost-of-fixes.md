@@ -79,3 +79,28 @@ The same command, at a later commit:
 | p50 | 139 ms | 157 to 161 ms |
 | p99 | 383 to 398 ms | 450 to 462 ms |
 | Processor time of a run, with its start | 1,287 to 1,358 s | 1,479 to 1,519 s |
+
+## The fixes after `42ba8e10`
+
+Old and new ran alternately on one otherwise idle machine with 32 cores, once for each seed, on the realistic workload at 80 statements a second for 40 s:
+
+```sh
+vfq cluster up --dir net --owners 4000 --rows 200000..600000 --coordinators 4 --update-rate 20 --offline 0.015 --wan $codes
+vfq bench --dir net --workload workload.jsonl --warm-up 5
+```
+
+| Seed | Sent | `42ba8e10`: answered; p50; p95; p99 in ms | New commit | The same |
+| --- | --- | --- | --- | --- |
+| 9521 | 2,669 | 2,652; 325; 1,183; 3,385 | `99107ff6` | 2,656; 324; 1,397; 2,973 |
+| 9522 | 2,946 | 2,945; 268; 727; 1,182 | `99107ff6` | 2,945; 292; 1,116; 1,450 |
+| 9523 | 3,208 | 3,203; 314; 667; 930 | `99107ff6` | 3,203; 440; 958; 1,224 |
+| 9531 | 3,227 | 2,644; 655; overloaded | `fafcbf67` | 2,821; 581; overloaded |
+| 9532 | 2,631 | 2,630; 257; 544; 768 | `fafcbf67` | 2,629; 271; 823; 1,863 |
+| 9533 | 2,668 | 2,668; 277; 679; 1,249 | `fafcbf67` | 2,668; 290; 1,017; 1,929 |
+
+Every sampled answer matched a row scan, and at most 0.001% of the healthy owners were excluded in each run. With seed 9531, both programs
+refused hundreds of statements as overload.
+
+**The tail is slower.** The p95 rose by 18 to 54% with all five other seeds, and the p99 by 23 to 143% with four of them. The cause was not
+measured. The candidates, by reading, are the longer waits for owners whose work explains their delay, the fast lane's inline timeout of 100 ms
+instead of 200, the charge for certificates on each owner's reply path, and unwinding in release builds.
