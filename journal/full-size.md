@@ -101,3 +101,9 @@ The cluster is the last one with five certifiers of 8 cores, and with 4 cores fo
 - The runs with 10,000 owners at 1,000 a second started up to 20 s apart on the generators, and two of the eight wrote no record within 110 s. So their 3% is rough.
 
 The clusters of the last four questions used 764 core-hours.
+
+## Seventh question
+
+How much of the slowest owner's delay do the shared hosts cause, and how much does the product add? And how much of the coordinators' time, and of an answer's latency, is the feed to the
+five certifiers? Neither shows on one machine, which has no tunnels and only one host. The headline's 82 machines run commit `8be4733d` for a few minutes, with and without certifiers,
+beside [a probe](../experiments/time-table/probe_network.py) that echoes single bytes between the same machines. Profiles of each role come from the same run.
