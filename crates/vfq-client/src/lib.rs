@@ -33,6 +33,7 @@ mod config;
 mod coordinators;
 mod error;
 mod failover;
+mod log_window;
 mod pair_keys;
 mod query;
 mod rounds;

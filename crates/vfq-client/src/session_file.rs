@@ -2,13 +2,15 @@
 //!
 //! The small checkpoint file holds the latest checkpoint, against which forks are detected. Every
 //! checkpoint that the session uses passes through it by compare-and-swap, and it has a backup
-//! copy. The session file holds the state at that checkpoint or an earlier one, from which the
-//! next process takes the coordinators and starts its first sync. It is written rarely.
+//! copy. Both are overwritten in place, one after the other, so a crash damages at most one. The
+//! session file holds the state at that checkpoint or an earlier one, from which the next process
+//! takes the coordinators and starts its first sync. It is written rarely.
 //!
 //! The lock covers local file operations and is never held across a network request, so a slow
 //! sync delays no other process.
 
 use std::fs::{File, TryLockError};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -17,7 +19,7 @@ use parking_lot::Mutex;
 use vfq_core::checkpoint::{Checkpoint, SignedCheckpoint};
 use vfq_core::keys::PublicKey;
 use vfq_core::sync::StateUpdate;
-use vfq_files::{FileError, FileFormat};
+use vfq_files::{FileError, FileFormat, write_atomically};
 use vfq_verify::{ForkEvidence, Trust, VerifiedCheckpoint, VerifiedState};
 
 use crate::QueryError;
@@ -38,6 +40,8 @@ pub(crate) struct SessionFile {
     path: PathBuf,
     /// Its lock queues the writes of this process, so that they do not poll the file lock.
     last_state_write: Arc<Mutex<Option<StateWrite>>>,
+    /// The checkpoint that this process has last stored, which needs no second verification.
+    last_stored: Arc<Mutex<Option<VerifiedCheckpoint>>>,
 }
 
 struct StateWrite {
@@ -60,7 +64,7 @@ impl Drop for LockGuard {
 
 impl SessionFile {
     pub fn new(path: PathBuf) -> Self {
-        Self { path, last_state_write: Arc::default() }
+        Self { path, last_state_write: Arc::default(), last_stored: Arc::default() }
     }
 
     /// Returns `None` if the file is absent or damaged. The network can supply the state again.
@@ -89,7 +93,7 @@ impl SessionFile {
             let deadline = Instant::now() + LOCK_TIMEOUT;
             let mut last_state_write = file.last_state_write.lock();
             let _lock = file.wait_for_lock(deadline)?;
-            let stored = file.read_checkpoint()?;
+            let stored = file.recover_checkpoint()?;
             if stored.as_ref().is_some_and(|stored| Some(&stored.body) != expected.as_ref()) {
                 return Ok(stored);
             }
@@ -97,10 +101,9 @@ impl SessionFile {
                 // The results file belongs to a session that has ended.
                 file.remove_result_checkpoint()?;
             }
-            // In this order, the backup is never the older of the two.
-            for path in [file.get_backup_path(), file.get_checkpoint_path()] {
-                CHECKPOINT_FORMAT.write(&path, checkpoint.signed())?;
-            }
+            let write_file = if stored.is_some() { overwrite_file } else { write_atomically };
+            file.write_copies(checkpoint.signed(), write_file)?;
+            *file.last_stored.lock() = Some(checkpoint);
             let Some(state) = state else { return Ok(None) };
             let coordinators = state.catalog().coordinators();
             let coordinators = Vec::from_iter(
@@ -159,27 +162,61 @@ impl SessionFile {
         self.get_checkpoint_path().with_added_extension("backup")
     }
 
+    /// Returns the stored checkpoint.
+    pub async fn read_checkpoint(&self) -> Result<Option<SignedCheckpoint>, QueryError> {
+        let file = self.clone();
+        run_blocking(move || {
+            let deadline = Instant::now() + LOCK_TIMEOUT;
+            let _process_lock = file.last_state_write.lock();
+            let _lock = file.wait_for_lock(deadline)?;
+            Ok(file.recover_checkpoint()?)
+        })
+        .await
+    }
+
+    /// Returns the stored checkpoint, after which both copies hold it. The caller must hold the lock.
+    ///
     /// Removing the session file ends the session, whether or not the checkpoint file remains.
-    pub fn read_checkpoint(&self) -> Result<Option<SignedCheckpoint>, FileError> {
+    fn recover_checkpoint(&self) -> Result<Option<SignedCheckpoint>, FileError> {
         if !self.path.try_exists().map_err(FileError::with_path(&self.path))? {
             return Ok(None);
         }
-        let read_backup = |error: FileError| match CHECKPOINT_FORMAT.read(&self.get_backup_path()) {
-            Ok(stored) => {
+        let copies = [self.get_checkpoint_path(), self.get_backup_path()]
+            .map(|path| CHECKPOINT_FORMAT.read::<SignedCheckpoint>(&path));
+        let latest = match copies {
+            [Ok(first), Ok(backup)] if first == backup => return Ok(Some(first)),
+            // A process has ended between its two writes.
+            [Ok(first), Ok(backup)] => Ok(std::cmp::max_by_key(backup, first, |stored| {
+                (stored.epoch_number(), stored.body.size)
+            })),
+            [Ok(first), Err(_)] => Ok(first),
+            [Err(error), Ok(backup)] => {
                 tracing::warn!("using the backup of the session's checkpoint: {error}");
-                Ok(stored)
+                Ok(backup)
             }
-            Err(_) if !error.is_not_found() => Err(error),
+            [Err(error), _] if !error.is_not_found() => Err(error),
             // A session can consist of the session file alone.
-            Err(backup_error) if backup_error.is_not_found() => {
+            [_, Err(error)] if error.is_not_found() => {
                 SESSION_FORMAT.read(&self.path).map(|state: StateUpdate| state.checkpoint.signed)
             }
-            Err(backup_error) => Err(backup_error),
+            [_, Err(error)] => Err(error),
         };
-        match CHECKPOINT_FORMAT.read(&self.get_checkpoint_path()).or_else(read_backup) {
-            Err(FileError::Invalid { path, reason }) => Err(self.report_damage(&path, &reason)),
-            result => result.map(Some),
-        }
+        let latest = latest.map_err(|error| match error {
+            FileError::Invalid { path, reason } => self.report_damage(&path, &reason),
+            error => error,
+        })?;
+        self.write_copies(&latest, write_atomically)?;
+        Ok(Some(latest))
+    }
+
+    fn write_copies(
+        &self,
+        checkpoint: &SignedCheckpoint,
+        write_file: fn(&Path, &[u8]) -> Result<(), FileError>,
+    ) -> Result<(), FileError> {
+        let content = CHECKPOINT_FORMAT.encode(checkpoint);
+        let paths = [self.get_backup_path(), self.get_checkpoint_path()];
+        paths.iter().try_for_each(|path| write_file(path, &content))
     }
 
     /// Verifies a checkpoint from one of the files, which can predate a raise of `min_signatures`.
@@ -188,6 +225,9 @@ impl SessionFile {
         trust: &Trust,
         stored: &SignedCheckpoint,
     ) -> Result<VerifiedCheckpoint, FileError> {
+        if let Some(known) = self.last_stored.lock().as_ref().filter(|it| it.signed() == stored) {
+            return Ok(known.clone());
+        }
         let mut trust = trust.clone();
         trust.min_signatures = 0;
         VerifiedCheckpoint::verify(&trust, stored)
@@ -222,6 +262,20 @@ impl SessionFile {
             }
         }
     }
+}
+
+/// Durably replaces the content of `path`, but not atomically. Unlike a rename, that takes one sync
+/// and no change of the directory.
+fn overwrite_file(path: &Path, content: &[u8]) -> Result<(), FileError> {
+    let write_content = |mut file: File| {
+        file.write_all(content)?;
+        if file.metadata()?.len() > content.len() as u64 {
+            file.set_len(content.len() as u64)?;
+        }
+        file.sync_data()
+    };
+    let opened = File::options().write(true).open(path);
+    opened.and_then(write_content).map_err(FileError::with_path(path))
 }
 
 #[cfg(test)]

@@ -24,6 +24,7 @@ use crate::blocking::run_blocking;
 use crate::clock::{Clock, measure_cpu_time};
 use crate::coordinators::Coordinators;
 use crate::failover::{Timeouts, ask_any_coordinator, run_attempts};
+use crate::log_window::{LogWindow, Operation};
 use crate::session_file::{FORK_EVIDENCE_FORMAT, SessionFile};
 
 /// The time without an update after which a second coordinator is asked.
@@ -59,7 +60,8 @@ pub(crate) struct Synchronizer {
     sync_lock: tokio::sync::Mutex<()>,
     latest: watch::Sender<Option<TimedState>>,
     noted_checkpoints: Mutex<Vec<VerifiedCheckpoint>>,
-    stats: Mutex<SyncStats>,
+    log_window: LogWindow,
+    stats: Arc<Mutex<SyncStats>>,
     /// When the latest successful sync sent its nonce. Rounds do not count.
     last_sync_time: Mutex<Option<std::time::Instant>>,
     /// The evidence that stopped the session, and the file that holds it.
@@ -85,7 +87,8 @@ impl Synchronizer {
             sync_lock: tokio::sync::Mutex::default(),
             latest: watch::Sender::default(),
             noted_checkpoints: Mutex::default(),
-            stats: Mutex::default(),
+            log_window: LogWindow::default(),
+            stats: Arc::default(),
             last_sync_time: Mutex::default(),
             fork: OnceLock::new(),
             new_epoch: OnceLock::new(),
@@ -98,6 +101,11 @@ impl Synchronizer {
 
     pub fn get_stats(&self) -> SyncStats {
         *self.stats.lock()
+    }
+
+    /// Registers a query or a sync, whose checkpoints must be linked with those of concurrent ones.
+    pub fn start_operation(&self) -> Operation<'_> {
+        self.log_window.start_operation(&self.coordinators.get_table(), &self.stats)
     }
 
     /// Returns an upper bound on the time since the state of `timed_state` was sealed.
@@ -151,6 +159,7 @@ impl Synchronizer {
 
     /// The caller must hold `sync_lock`.
     async fn run_sync(&self) -> Result<TimedState, QueryError> {
+        let _operation = self.start_operation();
         let known = self.get_latest().map(|latest| latest.state);
         let is_first_sync = known.is_none();
         let known = self.read_session_file(known).await?;
@@ -223,8 +232,8 @@ impl Synchronizer {
 
     /// Returns the size of the latest checkpoint that any process has stored in the session file.
     pub async fn read_stored_size(&self) -> Result<u64, QueryError> {
-        let Some(file) = self.file.clone() else { return Ok(0) };
-        let stored = run_blocking(move || file.read_checkpoint()).await?;
+        let Some(file) = &self.file else { return Ok(0) };
+        let stored = file.read_checkpoint().await?;
         Ok(stored
             .filter(|stored| self.is_current_epoch(stored))
             .map_or(0, |stored| stored.body.size))
@@ -286,7 +295,15 @@ impl Synchronizer {
         let timeouts =
             Timeouts { hedge_delay: HEDGE_DELAY, total: self.timeout, is_exhaustive: false };
         let table = self.coordinators.get_table();
-        ask_any_coordinator(&table, "no consistency proof", timeouts, attempt).await
+        let is_proved_locally = async {
+            let proof = self.log_window.prove_consistency(shorter.size(), longer.size()).await;
+            matches!(ForkEvidence::detect(shorter, longer, &proof), Ok(None))
+        };
+        tokio::select! {
+            biased;
+            true = is_proved_locally => Ok(()),
+            result = ask_any_coordinator(&table, "no consistency proof", timeouts, attempt) => result,
+        }
     }
 
     /// The analyst has accepted that the checkpoints of earlier epochs may be lost.

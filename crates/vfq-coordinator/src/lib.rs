@@ -17,6 +17,7 @@ mod driver;
 #[cfg(feature = "simulation")]
 mod fault;
 pub mod lanes;
+mod leaf_hashes;
 pub mod limits;
 mod mirror;
 mod nonces;

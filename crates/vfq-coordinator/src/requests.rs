@@ -21,6 +21,7 @@ use crate::connection::{RequestFuture, RequestHandler};
 use crate::driver::OpenRound;
 #[cfg(feature = "simulation")]
 use crate::fault::Interception;
+use crate::leaf_hashes::serve_leaf_hashes;
 use crate::limits::{MAX_MIRROR_AGE, RECORDS_PER_REQUEST, SYNC_TIMEOUT};
 use crate::request_metrics::RequestTimer;
 use crate::row_proofs::{ConnectionActivity, RootSource};
@@ -208,6 +209,10 @@ impl PeerHandler {
                     &responder,
                 )
                 .await);
+            }
+            (Request::FollowLeafHashes, Principal::Analyst(_)) => {
+                drop(open_request);
+                match serve_leaf_hashes(&backend.mirror, peer, &responder).await? {}
             }
             (Request::RetryOwners(retry), Principal::Analyst(analyst)) => {
                 self.require_recent_checkpoint().await?;

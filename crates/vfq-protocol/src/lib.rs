@@ -169,6 +169,9 @@ pub enum Request {
     GetAttestations(AttestationRequest),
     /// To a coordinator. The result is [`Response::PinnedState`].
     GetPinnedState(PinId, SyncScope),
+    /// To a coordinator. Yields [`Response::LeafHashes`] for the end of the log and then for each
+    /// later checkpoint, and ends only with an error.
+    FollowLeafHashes,
 }
 
 /// Asks for the changes of the registry's state since a checkpoint.
@@ -233,6 +236,13 @@ pub enum Response {
     Attestations(Box<AttestationProofs>),
     /// The whole state of a pin, in the requested scope.
     PinnedState(Box<StateDelta>),
+    /// The next leaves of the log.
+    LeafHashes {
+        /// In the first response, the frontier of the log before `hashes`.
+        frontier: Option<Frontier<LogHasher>>,
+        /// The hash of each leaf, in order.
+        hashes: Vec<Hash>,
+    },
 }
 
 /// A server's reason for not completing a request. It carries no proof, so a caller that must not

@@ -91,6 +91,7 @@ impl Session {
         self.prepare_queries().await;
         let _permit = self.concurrency_limit().acquire_permit(plan.result_bytes).await;
         let state = self.get_recent_timed_state().await?.state;
+        let _operation = self.synchronizer().start_operation();
         let analyst = Analyst {
             key: self.key().clone(),
             subscription: self.subscriptions().get_id(),

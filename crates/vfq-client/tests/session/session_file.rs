@@ -1,6 +1,7 @@
 //! No result is returned unless its checkpoint was compared with the stored one, and stored.
 
 use std::fs;
+use std::io::Read;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -55,7 +56,41 @@ async fn detects_a_fork_from_the_results_file_of_an_earlier_version() {
     fork_around(&network, session.sync()).await.unwrap();
     fs::rename(get_path(&network, ".checkpoint"), get_path(&network, ".results")).unwrap();
     fs::write(get_path(&network, ".checkpoint"), earlier).unwrap();
+    fs::remove_file(get_path(&network, ".checkpoint.backup")).unwrap();
     assert!(matches!(get_connect_error(&network).await, QueryError::Fork { .. }));
+}
+
+#[tokio::test]
+async fn detects_a_fork_after_a_crash_at_any_point_of_a_write() {
+    for suffix in [".checkpoint", ".checkpoint.backup"] {
+        for written_percent in [0, 10, 50, 90] {
+            let network = MockNetwork::start().with_session_file();
+            let (session, path) = (network.connect().await, get_path(&network, suffix));
+            let mut content = fs::read(&path).unwrap();
+            fork_around(&network, session.sync()).await.unwrap();
+            let written_length = content.len() * written_percent / 100;
+            content[..written_length].copy_from_slice(&fs::read(&path).unwrap()[..written_length]);
+            fs::write(&path, content).unwrap();
+            let error = get_connect_error(&network).await;
+            assert!(
+                matches!(error, QueryError::Fork { .. }),
+                "{suffix} {written_percent}: {error}"
+            );
+            let read_copy = |suffix| fs::read(get_path(&network, suffix)).unwrap();
+            assert_eq!(read_copy(".checkpoint"), read_copy(".checkpoint.backup"));
+        }
+    }
+}
+
+#[tokio::test]
+async fn query_stores_its_checkpoints_without_replacing_a_file() {
+    let network = MockNetwork::start().with_session_file();
+    let (session, path) = (network.connect().await, get_path(&network, ".checkpoint"));
+    let (mut opened, earlier) = (fs::File::open(&path).unwrap(), fs::read(&path).unwrap());
+    session.query(COUNT_ALL, &require_coverage(1.0)).await.unwrap();
+    let mut content = Vec::new();
+    opened.read_to_end(&mut content).unwrap();
+    assert!(content != earlier && content == fs::read(&path).unwrap());
 }
 
 #[tokio::test]

@@ -6,6 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::ensure;
 use futures::{StreamExt, TryStreamExt, stream};
+use tempfile::TempDir;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 use vfq_client::{Answer, QueryError, QueryOptions, Session, SessionOptions};
@@ -40,10 +41,12 @@ pub struct Bench {
     cluster: ClusterDirectory,
     sessions: BTreeMap<usize, Session>,
     options: BenchOptions,
+    /// Holds the session files.
+    _session_directory: TempDir,
 }
 
 impl Bench {
-    /// Opens a session for each of `analysts`. On a WAN cluster, each gets a shaped link.
+    /// Opens a session with a new session file for each of `analysts`. On a WAN cluster, each gets a shaped link.
     pub async fn connect(
         cluster: &ClusterDirectory,
         analysts: BTreeSet<usize>,
@@ -51,6 +54,7 @@ impl Bench {
     ) -> anyhow::Result<Self> {
         let analyst_count = cluster.settings().analyst_count;
         ensure!(analyst_count > 0, "the cluster has no analysts for load generation");
+        let session_directory = TempDir::with_prefix_in("bench-sessions-", cluster.path())?;
         let connect_analyst = async |analyst: usize| {
             let rate = Some(WAN_BITS_PER_SECOND);
             let link_shape = cluster
@@ -58,7 +62,8 @@ impl Bench {
                 .0
                 .is_wan
                 .then(|| LinkShape::new(WAN_ROUND_TRIP_TIME, rate, rate));
-            let config = cluster.get_analyst_config(analyst % analyst_count);
+            let mut config = cluster.get_analyst_config(analyst % analyst_count);
+            config.session_file = Some(session_directory.path().join(format!("{analyst}.session")));
             let pair_key_file = Some(config.key_file.with_extension("pair-keys"));
             let options = SessionOptions { link_shape, pair_key_file, ..Default::default() };
             let session =
@@ -69,7 +74,8 @@ impl Bench {
         };
         let sessions =
             stream::iter(analysts).map(connect_analyst).buffer_unordered(CONCURRENT_CONNECTS);
-        Ok(Self { cluster: cluster.clone(), sessions: sessions.try_collect().await?, options })
+        let (cluster, sessions) = (cluster.clone(), sessions.try_collect().await?);
+        Ok(Self { cluster, sessions, options, _session_directory: session_directory })
     }
 
     /// Sends the `queries` of the connected analysts, which must be in order of time.

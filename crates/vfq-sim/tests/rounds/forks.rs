@@ -1,8 +1,9 @@
 //! A registry that forks between a round and the logging of its results.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use futures::{StreamExt, TryStreamExt, stream};
 use vfq_client::{QueryError, Session, SessionOptions};
 use vfq_coordinator::{CoordinatorOptions, FaultHook, Interception};
 use vfq_core::encoding::count_encoded_bytes;
@@ -30,6 +31,7 @@ struct ForkInjector {
     /// Once it has the registry's keys, it shows the fast lane's entries in a forked log.
     registry_keys: OnceLock<Vec<SecretKey>>,
     consistency_request_count: AtomicUsize,
+    ignores_consistency_requests: AtomicBool,
 }
 
 struct ForkHooks(Arc<ForkInjector>);
@@ -38,7 +40,10 @@ impl FaultHook for ForkInjector {
     fn intercept_request(&self, request: &mut Request) -> Interception {
         let is_counted = matches!(request, Request::ProveConsistency { .. });
         self.consistency_request_count.fetch_add(is_counted.into(), Ordering::SeqCst);
-        Interception::Forward
+        match is_counted && self.ignores_consistency_requests.load(Ordering::SeqCst) {
+            true => Interception::Ignore,
+            false => Interception::Forward,
+        }
     }
 
     fn alter_response(&self, response: &mut Response) {
@@ -114,6 +119,14 @@ async fn connect_session(cluster: &InProcessCluster) -> Result<Session, QueryErr
         .await
 }
 
+async fn sync_until_error(session: &Session) -> QueryError {
+    loop {
+        if let Err(error) = session.sync().await {
+            return error;
+        }
+    }
+}
+
 async fn query_both_lanes(session: &Session) -> Result<(), QueryError> {
     session.query_group(&[SQL, &build_slow_statement()], &require_coverage(1.0)).await.map(drop)
 }
@@ -123,6 +136,29 @@ async fn checkpoints_of_results_are_compared_without_a_request() {
     let (cluster, injector) = start_cluster(false).await;
     query_both_lanes(&connect_session(&cluster).await.unwrap()).await.unwrap();
     assert_eq!(injector.consistency_request_count.load(Ordering::SeqCst), 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn checkpoints_of_overlapping_operations_are_compared_without_a_round_trip() {
+    let (cluster, injector) = start_cluster(false).await;
+    let (session, options) = (connect_session(&cluster).await.unwrap(), require_coverage(1.0));
+    injector.ignores_consistency_requests.store(true, Ordering::SeqCst);
+    let sqls = Vec::from_iter(
+        (0..10).map(|age| format!("SELECT COUNT(*) FROM records WHERE age > {age}")),
+    );
+    let queries = stream::iter(&sqls).map(|sql| session.query(sql, &options)).buffer_unordered(2);
+    tokio::select! {
+        answers = queries.try_collect::<Vec<_>>() => assert_eq!(answers.unwrap().len(), sqls.len()),
+        error = sync_until_error(&session) => panic!("{error}"),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn fork_that_holds_all_results_shows_in_overlapping_operations() {
+    let (cluster, _) = start_cluster(true).await;
+    let (session, options) = (connect_session(&cluster).await.unwrap(), require_coverage(1.0));
+    let (_, error) = tokio::join!(session.query(SQL, &options), sync_until_error(&session));
+    assert!(matches!(error, QueryError::Fork { .. }), "{error}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
