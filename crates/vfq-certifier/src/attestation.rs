@@ -19,7 +19,6 @@ use vfq_replica::Replica;
 use crate::context::{Context, divide_period};
 use crate::period::ClosedPeriod;
 use crate::uploads::verify_upload;
-use crate::workers::run_in_time;
 
 const MIN_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_INTERVAL: Duration = Duration::from_secs(10);
@@ -29,8 +28,6 @@ const INTERVALS_PER_PERIOD: u64 = 60;
 /// [`MIN_FALLBACK_DELAY`].
 const FALLBACK_DELAY_DIVISOR: u64 = 10;
 const MIN_FALLBACK_DELAY: Duration = Duration::from_secs(3);
-/// A verification waits for idle cores for the period divided by this.
-const IDLE_TIME_DIVISOR: u64 = 3;
 
 /// The attestations that this process has seen in the log, by period, certifier and the digest of
 /// what they cover.
@@ -116,7 +113,6 @@ pub async fn attest_periods(context: Arc<Context>) {
         let interval = divide_period(state, INTERVALS_PER_PERIOD, MIN_INTERVAL).min(MAX_INTERVAL);
         let fallback_delay = divide_period(state, FALLBACK_DELAY_DIVISOR, MIN_FALLBACK_DELAY);
         let (own_id, periods) = (context.find_own_id(state), context.list_periods());
-        let period_ms = state.catalog().limits().period_ms;
         let is_due = |owner, age| {
             let selected = state.catalog().select_certifiers(owner);
             age >= fallback_delay
@@ -127,13 +123,8 @@ pub async fn attest_periods(context: Arc<Context>) {
             for key in keys {
                 let (context, period) = (context.clone(), period.clone());
                 verifications.spawn(async move {
-                    let verify = |priority| {
-                        let (shared, period) = (context.clone(), period.clone());
-                        context
-                            .workers
-                            .run_job(priority, move || verify_upload(&shared, &period, key))
-                    };
-                    run_in_time((period_ms, IDLE_TIME_DIVISOR), verify).await;
+                    let shared = context.clone();
+                    context.workers.run_job(move || verify_upload(&shared, &period, key)).await;
                 });
             }
             if tick % interval.div_duration_f64(MIN_INTERVAL) as u64 == 0 {

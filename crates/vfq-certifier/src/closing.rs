@@ -19,12 +19,11 @@ use vfq_replica::Replica;
 
 use crate::context::{Context, divide_period};
 use crate::entry::is_partial;
-use crate::feed::compute_entry_key;
+use crate::feed::{EntryLocation, compute_entry_key};
 use crate::history::History;
 use crate::peers::{MAX_REQUESTED_ENTRIES, Peer, connect_peers};
 use crate::period::ClosedPeriod;
 use crate::rebuild::PeriodBuilder;
-use crate::workers::{Priority, run_in_time};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Peers that do not respond are asked again for the period divided by this, and at least
@@ -51,7 +50,6 @@ struct Closing<'a> {
     latest: &'a Replica,
     number: PeriodNumber,
     first_round: RoundId,
-    priority: Priority,
 }
 
 /// Yields each peer until it has responded, or the time for that has passed.
@@ -84,12 +82,8 @@ pub async fn close_periods(context: Arc<Context>) {
         });
         for (number, first_round, owners) in Vec::from_iter(due) {
             let start_time = Instant::now();
-            let close = |priority| {
-                let closing =
-                    Closing { context: &context, latest: state, number, first_round, priority };
-                closing.close_period(owners.clone())
-            };
-            match run_in_time((state.catalog().limits().period_ms, 1), close).await {
+            let closing = Closing { context: &context, latest: state, number, first_round };
+            match closing.close_period(owners).await {
                 Ok(period) => {
                     histogram!("vfq_certifier_closing_seconds").record(start_time.elapsed());
                     context.periods.lock().insert(number, Arc::new(period));
@@ -106,6 +100,11 @@ pub async fn close_periods(context: Arc<Context>) {
     }
 }
 
+/// Runs `job` at the normal priority, which the feed's lock requires.
+async fn run_blocking<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
+    tokio::task::spawn_blocking(job).await.expect("a panic in a job ends the process")
+}
+
 impl Closing<'_> {
     async fn close_period(self, owners: Vec<OwnerId>) -> Result<ClosedPeriod, CloseError> {
         let history = self.find_history().await.ok_or(CloseError::MissingLog)?;
@@ -117,10 +116,15 @@ impl Closing<'_> {
             .tempdir_in(parent);
         let directory = directory.map_err(FileError::with_path(parent))?;
         let (context, path) = (self.context.clone(), directory.path().to_owned());
+        let (locations, history) = run_blocking(move || {
+            let keys = history.entries.iter().map(|logged| compute_entry_key(&logged.entry));
+            (Vec::from_iter(keys.map(|key| context.feed.locate_entry(&key))), history)
+        })
+        .await;
         let job = self.run_job(move || {
             let builder = PeriodBuilder::new(path, history, &owners);
             let outcomes = builder.history.entries.par_iter().enumerate().map(|(index, logged)| {
-                let fed = context.feed.read_entry(&compute_entry_key(&logged.entry));
+                let fed = locations[index].as_ref().and_then(EntryLocation::read_entry);
                 let is_added = fed.map_or(Ok(false), |it| builder.add_entry(logged, &it))?;
                 Ok((!is_added).then_some(index))
             });
@@ -165,7 +169,7 @@ impl Closing<'_> {
     }
 
     async fn run_job<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        self.context.workers.run_job(self.priority, job).await
+        self.context.workers.run_job(job).await
     }
 
     /// Waits until the feed has every entry of `history`, or accepts no further one.
@@ -228,19 +232,19 @@ impl Closing<'_> {
             let page = Vec::from_iter(
                 page.filter(|(_, it)| suppliers.add_entry(peer.get_public_key(), it)),
             );
-            let (context, builder, latest) =
-                (self.context.clone(), builder.clone(), self.latest.clone());
+            let builder = builder.clone();
             let add_entry = move |(index, fed): (usize, FedEntry)| {
-                if !builder.add_entry(&builder.history.entries[index], &fed)? {
-                    return Ok(None);
-                }
-                counter!("vfq_certifier_fed_entries_total", "outcome" => "from_peer").increment(1);
-                context.feed.store_rebuilt_entry(fed, &latest).map(|()| Some(index))
+                let is_added = builder.add_entry(&builder.history.entries[index], &fed)?;
+                Ok(is_added.then_some((index, fed)))
             };
             let job = || page.into_par_iter().map(add_entry).collect::<Result<Vec<_>, FileError>>();
-            for index in self.run_job(job).await?.into_iter().flatten() {
-                failed.remove(&index);
-            }
+            let added = Vec::from_iter(self.run_job(job).await?.into_iter().flatten());
+            added.iter().for_each(|(index, _)| _ = failed.remove(index));
+            counter!("vfq_certifier_fed_entries_total", "outcome" => "from_peer")
+                .increment(added.len() as u64);
+            let (context, latest) = (self.context.clone(), self.latest.clone());
+            let store_entry = move |(_, fed)| context.feed.store_rebuilt_entry(fed, &latest);
+            run_blocking(|| added.into_iter().try_for_each(store_entry)).await?;
         }
         Ok(true)
     }

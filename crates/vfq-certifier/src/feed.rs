@@ -51,10 +51,18 @@ struct State {
 
 #[derive(Default)]
 struct Segment {
-    /// By the key of an entry, or the digest of a round.
-    extents: HashMap<Hash, Extent>,
+    /// By the key of an entry, its record and that of its round.
+    entries: HashMap<Hash, [Extent; 2]>,
+    /// By the digest of a round.
+    rounds: HashMap<Hash, Extent>,
     last_round: u64,
     charged_bytes: BTreeMap<MemberId, u64>,
+}
+
+/// The records of a stored entry. Reading them takes no lock.
+pub struct EntryLocation {
+    path: PathBuf,
+    extents: [Extent; 2],
 }
 
 #[derive(Serialize, Deserialize)]
@@ -126,13 +134,12 @@ impl FeedStore {
 
     /// Returns the entry with `key`, unless it is missing or damaged.
     pub fn read_entry(&self, key: &Hash) -> Option<FedEntry> {
-        let (number, extent) = self.state.lock().find_entry(key)?;
-        let reader = RecordReader::open(&self.directory.join(number.to_string())).ok()?;
-        let read_record = |extent| reader.read_record(extent, |payload| decode(payload).ok()).ok();
-        let Record::Entry(entry, digest, replies) = read_record(extent)? else { return None };
-        let extent = *self.state.lock().segments.get(&number)?.extents.get(&digest)?;
-        let Record::Round(_, round, _) = read_record(extent)? else { return None };
-        Some(FedEntry { entry, round, replies })
+        self.locate_entry(key)?.read_entry()
+    }
+
+    pub fn locate_entry(&self, key: &Hash) -> Option<EntryLocation> {
+        let (number, extents) = self.state.lock().find_entry(key)?;
+        Some(EntryLocation { path: self.directory.join(number.to_string()), extents })
     }
 
     /// Ends the feed of the closed periods whose grace time has passed. Certifiers ask each other
@@ -208,7 +215,7 @@ impl FeedStore {
         let segment = state.segments.values_mut().next_back().expect("the open file has a segment");
         let digest = hash_value("vfq/fed-round/v1", &round);
         let round = Some(Record::Round(digest, round, entry.coordinator));
-        let round = round.filter(|_| !segment.extents.contains_key(&digest));
+        let round = round.filter(|_| !segment.rounds.contains_key(&digest));
         for record in round.into_iter().chain([Record::Entry(entry, digest, replies)]) {
             let extent = file.push_record(&encode(&record));
             file.flush_records(0)?;
@@ -218,26 +225,45 @@ impl FeedStore {
     }
 }
 
+impl EntryLocation {
+    /// Returns `None` if the entry is damaged, or has been deleted.
+    pub fn read_entry(&self) -> Option<FedEntry> {
+        let reader = RecordReader::open(&self.path).ok()?;
+        let read_record = |extent| reader.read_record(extent, |payload| decode(payload).ok()).ok();
+        match self.extents.map(read_record) {
+            [Some(Record::Entry(entry, _, replies)), Some(Record::Round(_, round, _))] => {
+                Some(FedEntry { entry, round, replies })
+            }
+            _ => None,
+        }
+    }
+}
+
 impl State {
     fn count_charged_bytes(&self, coordinator: MemberId) -> u64 {
         self.segments.values().filter_map(|it| it.charged_bytes.get(&coordinator)).sum()
     }
 
-    fn find_entry(&self, key: &Hash) -> Option<(u64, Extent)> {
-        self.segments.iter().rev().find_map(|(&number, it)| Some((number, *it.extents.get(key)?)))
+    fn find_entry(&self, key: &Hash) -> Option<(u64, [Extent; 2])> {
+        self.segments.iter().rev().find_map(|(&number, it)| Some((number, *it.entries.get(key)?)))
     }
 }
 
 impl Segment {
     fn add_record(&mut self, record: &Record, extent: Extent) {
-        let (key, coordinator) = match record {
-            Record::Round(digest, _, coordinator) => (*digest, *coordinator),
-            Record::Entry(entry, ..) => {
+        let coordinator = match record {
+            Record::Round(digest, _, coordinator) => {
+                self.rounds.insert(*digest, extent);
+                *coordinator
+            }
+            Record::Entry(entry, digest, _) => {
                 self.last_round = self.last_round.max(entry.lane.round.0);
-                (compute_entry_key(entry), entry.coordinator)
+                if let Some(&round_extent) = self.rounds.get(digest) {
+                    self.entries.insert(compute_entry_key(entry), [extent, round_extent]);
+                }
+                entry.coordinator
             }
         };
-        self.extents.insert(key, extent);
         let size_bytes = extent.byte_range().end - extent.byte_range().start;
         *self.charged_bytes.entry(coordinator).or_default() += size_bytes.max(MIN_CHARGED_BYTES);
     }

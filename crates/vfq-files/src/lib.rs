@@ -8,7 +8,6 @@ pub mod disk;
 pub mod fixtures;
 mod ownership;
 pub mod record_log;
-pub mod scheduling;
 
 use std::fs::{self, File};
 use std::io::{self, Write};

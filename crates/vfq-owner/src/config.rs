@@ -5,8 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tokio::sync::mpsc::UnboundedSender;
-use vfq_core::attestation::PeriodNumber;
 use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::schema::Attribute;
 use vfq_files::disk::{Disk, LocalDisk};
@@ -77,9 +75,6 @@ pub struct OwnerOptions {
     pub stores_segments: bool,
     /// Without this, the owner proves no period. Only a waiver then keeps it in answers.
     pub certifies: bool,
-    /// With this, the owner reports a period that idle cores have not proved shortly before its
-    /// deadline, and never proves it at the expense of queries. Only a waiver then keeps it in answers.
-    pub late_periods: Option<UnboundedSender<(OwnerId, PeriodNumber)>>,
     /// The most segments in a root, and at most the registry's limit.
     pub max_segment_count: usize,
     /// The time between two checks of every checksum in the `rows` file.
@@ -154,7 +149,6 @@ impl Default for OwnerOptions {
             disk: Arc::new(LocalDisk),
             stores_segments: true,
             certifies: true,
-            late_periods: None,
             max_segment_count: vfq_core::root::MAX_SEGMENT_COUNT,
             scrub_interval: Duration::from_hours(24),
             query_log_timeout: Duration::from_millis(40),

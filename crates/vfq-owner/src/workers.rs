@@ -2,14 +2,14 @@
 
 use std::cell::Cell;
 use std::panic::resume_unwind;
-use std::sync::Arc;
+use std::sync::{Arc, Barrier};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::runtime::{self, Handle, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use vfq_core::round::Lane;
-use vfq_files::scheduling::enter_idle_scheduling;
 
 use crate::certification::JournalMemory;
 use crate::query_log::WriteQueue;
@@ -23,7 +23,8 @@ const BACKGROUND_NICENESS: i32 = 3;
 /// Niceness of the slow lane's threads, which get a sixth of a core that they share with the fast
 /// lane. When they fall behind, the leader admits fewer slow scans.
 const SLOW_LANE_NICENESS: i32 = 7;
-/// Niceness of the threads for row proofs that no query waits for, and that have no deadline.
+/// Niceness of the threads for certificates, and for row proofs that no query waits for. They get a
+/// tenth of a core that they share with a round. `SCHED_IDLE` would let analysts starve a certificate.
 const BULK_PROOF_NICENESS: i32 = 10;
 /// The proofs of one queue that may run at once, unless the pool has more threads. It covers all
 /// proving slots of one owner.
@@ -52,7 +53,6 @@ pub struct WorkerPool {
     save_proof: ProofQueue,
     bulk_proof: ProofQueue,
     certificate: ProofQueue,
-    idle_certificate: ProofQueue,
     /// A listing holds one from its download to the end of its proof, which bounds their memory.
     pub(crate) listing_permits: Semaphore,
 }
@@ -75,10 +75,8 @@ pub(crate) enum Queue {
     SaveProof,
     /// Other row proofs, at the lowest scheduling priority.
     BulkProof,
-    /// Late certificates. They have the priority of the proofs with deadlines, so no analyst starves them.
+    /// Certificates, at the same priority.
     Certificate,
-    /// Other certificates, which only use idle cores.
-    IdleCertificate,
 }
 
 impl WorkerPool {
@@ -87,6 +85,7 @@ impl WorkerPool {
         let foreground = JobQueue::new("owner-work", thread_count, || {});
         let thread_count = foreground.threads.current_num_threads();
         let enter_background = || lower_thread_priority(BACKGROUND_NICENESS);
+        let enter_bulk = || lower_thread_priority(BULK_PROOF_NICENESS);
         let background = JobQueue::new("owner-merge", thread_count, enter_background);
         background.threads.spawn(vfq_row_proof::prepare_prover);
         Arc::new(Self {
@@ -98,13 +97,10 @@ impl WorkerPool {
             small_proof: ProofQueue::new("owner-proof", thread_count, enter_background),
             idle_threads: Arc::default(),
             save_proof: ProofQueue::new("owner-save", thread_count, enter_background),
-            bulk_proof: ProofQueue::new("owner-bulk", thread_count, || {
-                lower_thread_priority(BULK_PROOF_NICENESS)
-            }),
-            certificate: ProofQueue::new("owner-certify", thread_count, enter_background),
-            idle_certificate: ProofQueue::new("owner-certify", thread_count, enter_idle_scheduling),
+            bulk_proof: ProofQueue::new("owner-bulk", thread_count, enter_bulk),
+            certificate: ProofQueue::new("owner-certify", thread_count, enter_bulk),
             listing_permits: Semaphore::new(thread_count.max(MIN_CONCURRENT_LISTINGS)),
-            disk: BlockingThreads::new("owner-disk", DISK_THREAD_COUNT, || {}),
+            disk: BlockingThreads::start_permanent("owner-disk", DISK_THREAD_COUNT),
             slow_lane: BlockingThreads::new(
                 "owner-slow-lane",
                 thread_count.max(COORDINATOR_COUNT * Lane::ALL.len()),
@@ -151,7 +147,6 @@ impl WorkerPool {
             Queue::SaveProof => self.save_proof.acquire_threads().await,
             Queue::BulkProof => self.bulk_proof.acquire_threads().await,
             Queue::Certificate => self.certificate.acquire_threads().await,
-            Queue::IdleCertificate => self.idle_certificate.acquire_threads().await,
         };
         let (sender, receiver) = oneshot::channel();
         let reused = matches!(queue, Queue::SmallProof)
@@ -254,13 +249,28 @@ async fn acquire_permit(permits: &Arc<Semaphore>) -> OwnedSemaphorePermit {
 struct BlockingThreads(Option<Runtime>);
 
 impl BlockingThreads {
+    /// A thread starts when a job finds none idle, with the niceness of that job's sender.
     fn new(name: &str, max_thread_count: usize, initialize_thread: fn()) -> Self {
-        let runtime = runtime::Builder::new_current_thread()
-            .max_blocking_threads(max_thread_count)
-            .thread_name(name)
-            .on_thread_start(initialize_thread)
-            .build();
-        Self(Some(runtime.expect("a runtime without drivers needs no resources")))
+        let mut builder = runtime::Builder::new_current_thread();
+        builder.max_blocking_threads(max_thread_count).on_thread_start(initialize_thread);
+        Self::from_builder(builder.thread_name(name))
+    }
+
+    /// Starts all `thread_count` threads now, so none inherits the niceness of a job's sender.
+    fn start_permanent(name: &str, thread_count: usize) -> Self {
+        let mut builder = runtime::Builder::new_current_thread();
+        builder.max_blocking_threads(thread_count).thread_keep_alive(Duration::MAX);
+        let threads = Self::from_builder(builder.thread_name(name));
+        let barrier = Arc::new(Barrier::new(thread_count + 1));
+        for barrier in vec![barrier.clone(); thread_count] {
+            threads.get_handle().spawn_blocking(move || barrier.wait());
+        }
+        barrier.wait();
+        threads
+    }
+
+    fn from_builder(builder: &mut runtime::Builder) -> Self {
+        Self(Some(builder.build().expect("a runtime without drivers needs no resources")))
     }
 
     fn get_handle(&self) -> &Handle {
@@ -282,5 +292,37 @@ fn lower_thread_priority(niceness: i32) {
     #[cfg(target_os = "linux")]
     if let Err(error) = rustix::process::nice(niceness) {
         tracing::warn!(%error, "cannot lower the priority of a background thread");
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    fn get_niceness() -> i32 {
+        rustix::process::nice(0).unwrap()
+    }
+
+    #[tokio::test]
+    async fn certificates_rank_below_both_lanes_and_awaited_row_proofs() {
+        let (workers, own_niceness) = (WorkerPool::new(1), get_niceness());
+        let niceness = workers.run_job(Queue::Certificate, get_niceness).await;
+        let others = [
+            workers.get_slow_lane_runtime().spawn_blocking(get_niceness).await.unwrap(),
+            workers.run_job(Queue::InteractiveProof, get_niceness).await,
+            workers.run_job(Queue::SaveProof, get_niceness).await,
+        ];
+        // Linux has no niceness above 19.
+        assert!(others.iter().all(|&other| niceness > other.min(18)), "{niceness}, {others:?}");
+        assert!(niceness <= own_niceness + 10, "analysts can starve niceness {niceness}");
+    }
+
+    #[tokio::test]
+    async fn disk_job_from_the_slow_lane_has_the_niceness_of_the_process() {
+        let (workers, (sender, receiver)) = (WorkerPool::new(1), oneshot::channel());
+        let shared = workers.clone();
+        let send_job = move || shared.spawn_disk_job(|| sender.send(get_niceness()).unwrap());
+        workers.get_slow_lane_runtime().spawn_blocking(send_job);
+        assert_eq!(receiver.await, Ok(get_niceness()));
     }
 }

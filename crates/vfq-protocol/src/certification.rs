@@ -28,9 +28,6 @@ pub const MAX_REQUESTED_REPLIES: usize = 4_096;
 /// The most rounds, and the most tree sizes, in an [`AttestationRequest`].
 pub const MAX_ATTESTED_ROUNDS: usize = 256;
 
-/// With a `period_ms` up to this, certificates never wait for idle cores: the deadline is too near.
-pub const MAX_URGENT_PERIOD_MS: u64 = 30_000;
-
 /// An operation that a certifier performs.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum CertifierRequest {

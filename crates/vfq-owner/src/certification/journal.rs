@@ -39,6 +39,9 @@ pub struct ReplyJournal {
     process_memory: JournalMemory,
 }
 
+/// The replies so far. A thread of low priority reads them without the lock that every round takes.
+pub(super) struct JournalSnapshot(Vec<Arc<Vec<u8>>>);
+
 struct Chunk {
     created_at: Instant,
     last_round: RoundId,
@@ -87,10 +90,24 @@ impl ReplyJournal {
         chunk.last_round = chunk.last_round.max(root.lane.round);
     }
 
+    pub(super) fn create_snapshot(&self) -> JournalSnapshot {
+        JournalSnapshot(self.chunks.lock().iter().map(|chunk| chunk.bytes.clone()).collect())
+    }
+
+    pub(super) fn remove_through(&self, round: RoundId) {
+        self.chunks.lock().retain(|chunk| chunk.last_round > round);
+    }
+
+    pub(super) fn remove_older_than(&self, age: Duration) {
+        let mut chunks = self.chunks.lock();
+        while chunks.pop_front_if(|chunk| chunk.created_at.elapsed() > age).is_some() {}
+    }
+}
+
+impl JournalSnapshot {
     /// Returns the replies with the digests in `missing`, and removes those from it.
     pub(super) fn find_replies(&self, missing: &mut HashSet<Hash>) -> Replies {
-        let chunks = Vec::from_iter(self.chunks.lock().iter().map(|chunk| chunk.bytes.clone()));
-        let records = chunks.iter().flat_map(|bytes| decode_items(bytes));
+        let records = self.0.iter().flat_map(|bytes| decode_items(bytes));
         let convert_item = |&(_, compressed, cells): &JournalItem| {
             let mut scan = Vec::new();
             expand_scan(compressed, &mut scan);
@@ -104,15 +121,6 @@ impl ReplyJournal {
             Some((digest, Reply { round, owner_root: root.owner_root, results }))
         });
         replies.collect()
-    }
-
-    pub(super) fn remove_through(&self, round: RoundId) {
-        self.chunks.lock().retain(|chunk| chunk.last_round > round);
-    }
-
-    pub(super) fn remove_older_than(&self, age: Duration) {
-        let mut chunks = self.chunks.lock();
-        while chunks.pop_front_if(|chunk| chunk.created_at.elapsed() > age).is_some() {}
     }
 }
 
@@ -151,11 +159,11 @@ mod tests {
         let digests =
             [(0, 1), (1, 2), (2, MAX_OWNER_BYTES), (3, 1)].map(|it| record_round(it.0, it.1));
         let mut missing = HashSet::from([digests[1], digests[3]]);
-        let replies = journal.find_replies(&mut missing);
+        let replies = journal.create_snapshot().find_replies(&mut missing);
         assert_eq!(replies[&digests[1]].results, [(Bytes::from("scan"), vec![7; 2].into())]);
         assert!(replies.len() + missing.len() == 2 && !replies.contains_key(&digests[0]));
         let mut missing = HashSet::from([record_round(4, CHUNK_BYTES)]);
-        assert!(journal.find_replies(&mut missing).is_empty());
+        assert!(journal.create_snapshot().find_replies(&mut missing).is_empty());
         journal.remove_through(RoundId(1));
         assert!(memory.load(Ordering::Relaxed) > MAX_OWNER_BYTES);
         drop(journal);

@@ -18,23 +18,19 @@ use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
-use vfq_core::attestation::PeriodNumber;
-use vfq_core::encoding::encode;
 use vfq_core::ids::MemberId;
 use vfq_core::keys::PublicKey;
 use vfq_net::Link;
-use vfq_panic::catch_panic;
-use vfq_protocol::certification::MAX_URGENT_PERIOD_MS;
 use vfq_verify::VerifiedOwnerState;
 
 pub(crate) use self::budget::ProvingBudget;
 pub(crate) use self::journal::{JournalItem, JournalMemory, ReplyJournal};
+use self::prover::ListingProver;
 use self::relay::{Route, RouteError};
 pub(crate) use self::schedule::Schedule;
 use self::schedule::{Job, Quorum};
 use crate::context::Context;
 use crate::error::OwnerError;
-use crate::workers::Queue;
 
 /// The shortest time between two polls of one certifier is this fraction of a period,
 const POLLS_PER_PERIOD: u32 = 60;
@@ -46,11 +42,6 @@ const MAX_NETWORK_POLLS_PER_SECOND: u32 = 1_024;
 const CLOSING_TIME: Duration = Duration::from_secs(15);
 /// However short the period, an unproved reply stays in the journal for this time.
 const MIN_REPLY_RETENTION: Duration = Duration::from_mins(10);
-
-/// For so many periods after its end, a period is proved only on idle cores. Its deadline is at 3.
-const IDLE_PERIODS: f64 = 1.0;
-/// The same for an owner with `late_periods`, which then needs only the time for a waiver.
-const WAIVABLE_IDLE_PERIODS: f64 = 2.5;
 
 /// The reason that a listing has no certificates.
 #[derive(Debug, thiserror::Error)]
@@ -65,8 +56,6 @@ enum CertificationError {
     UnprovedSample(u64, vfq_protocol::proofs::MissingReason),
     #[error("a minority of certifiers lists more than the owner proves within {0:?}")]
     Timeout(Duration),
-    #[error("the machine lacks the idle cores to prove it before its deadline")]
-    Late,
     #[error(transparent)]
     Prove(#[from] vfq_certificate::ProveError),
     #[error(transparent)]
@@ -104,8 +93,8 @@ pub async fn certify_periods(context: Arc<Context>) {
             };
             tokio::join!(
                 join_all(settings.certifiers.iter().map(poll_certifier)),
-                prove_listings(context, settings, clock, Quorum::Majority),
-                prove_listings(context, settings, clock, Quorum::Minority),
+                prove_listings(context, settings, Quorum::Majority),
+                prove_listings(context, settings, Quorum::Minority),
             )
         };
         let is_changed = |state: &Option<VerifiedOwnerState>| {
@@ -160,21 +149,6 @@ impl Settings {
         let age = Duration::from_millis(clock_ms % self.period.as_millis() as u64);
         let interval = (age.saturating_sub(CLOSING_TIME) / 2).min(self.period / 4);
         interval.min(self.period - age).max(self.get_min_poll_interval())
-    }
-
-    /// Returns the time from `clock_ms` until `period_count` periods after the end of `period`, if
-    /// the period is not urgent by then.
-    fn get_idle_time(
-        &self,
-        period: PeriodNumber,
-        period_count: f64,
-        clock_ms: u64,
-    ) -> Option<Duration> {
-        let period_ms = self.period.as_millis() as u64;
-        let age_ms = clock_ms.saturating_sub(period.saturating_add(1).saturating_mul(period_ms));
-        let idle_time =
-            self.period.mul_f64(period_count).checked_sub(Duration::from_millis(age_ms));
-        idle_time.filter(|_| period_ms > MAX_URGENT_PERIOD_MS)
     }
 
     /// Returns the time for which replies and certificates stay in memory.
@@ -248,12 +222,7 @@ async fn follow_certifier(
 
 /// Proves the listings that have `quorum`, one at a time. So whatever a minority of certifiers
 /// lists, it does not delay the listing of the others.
-async fn prove_listings(
-    context: &Arc<Context>,
-    settings: &Settings,
-    clock: &RegistryClock,
-    quorum: Quorum,
-) {
+async fn prove_listings(context: &Arc<Context>, settings: &Settings, quorum: Quorum) {
     let schedule = &context.certification;
     let (mut changes, interval) = (schedule.subscribe(), settings.get_min_poll_interval());
     loop {
@@ -264,12 +233,12 @@ async fn prove_listings(
             job = schedule.start_job(quorum, 2 * interval, Instant::now());
             false
         });
-        let Some(job) = job else {
+        let Some(mut job) = job else {
             timeout(interval, changes.changed()).await.ok();
             continue;
         };
         let (start_time, proof) =
-            (Instant::now(), prove_in_time(context, settings, clock, &job, quorum));
+            (Instant::now(), prove_listing(context, settings, &mut job, quorum));
         let result = match (quorum, settings.get_retention()) {
             (Quorum::Majority, _) => proof.await,
             (Quorum::Minority, limit) => {
@@ -290,58 +259,27 @@ async fn prove_listings(
                 (interval + duration).saturating_mul(1 << job.failure_count.min(4))
             }
         };
-        schedule.send_modify(|it| it.finish_job(job.due, result, duration, lifetime));
+        schedule.send_modify(|it| it.finish_job(job, result, duration, lifetime));
     }
 }
 
-/// Proves `job` on idle cores. If they do not suffice, it starts again at a higher priority, since
-/// an unprivileged process cannot raise that of a thread.
-async fn prove_in_time(
-    context: &Arc<Context>,
-    settings: &Settings,
-    clock: &RegistryClock,
-    job: &Job,
-    quorum: Quorum,
-) -> Result<Bytes, CertificationError> {
-    let (period, late_periods) = (job.due.0, &context.options.late_periods);
-    let period_count = if late_periods.is_some() { WAIVABLE_IDLE_PERIODS } else { IDLE_PERIODS };
-    if let Some(idle_time) = settings.get_idle_time(period, period_count, clock.estimate_clock_ms())
-    {
-        let proof = prove_listing(context, settings, job, (quorum, Queue::IdleCertificate));
-        if let Ok(result) = timeout(idle_time, proof).await {
-            return result;
-        } else if let Some(late_periods) = late_periods {
-            late_periods.send((context.identity.owner_id, period)).ok();
-            return Err(CertificationError::Late);
-        }
-    }
-    prove_listing(context, settings, job, (quorum, Queue::Certificate)).await
-}
-
-/// Returns the encoded certificates of the listing of `job`.
+/// Adds the proofs that `job` lacks, and returns the encoded certificates of its listing.
 async fn prove_listing(
     context: &Arc<Context>,
     settings: &Settings,
-    job: &Job,
-    (quorum, queue): (Quorum, Queue),
+    job: &mut Job,
+    quorum: Quorum,
 ) -> Result<Bytes, CertificationError> {
     let _permit = context.workers.listing_permits.acquire().await;
     let certifiers = settings.certifiers.iter().filter(|(id, _)| job.certifiers.contains(id));
-    let (listing, replies) =
-        replies::collect_replies(context, certifiers, job.due, (quorum, queue)).await?;
-    let last_round = replies.values().map(|reply| reply.round).max();
+    let (listing, replies) = replies::collect_replies(context, certifiers, job.due, quorum).await?;
     let state = context.coordinators.wait_for_state(|_| true).await;
-    let cancellation = context.cancellation.child_token();
-    let _cancel_on_drop = cancellation.clone().drop_guard();
-    let proof = context.run_job(queue, move |context| {
-        let prove = || prover::prove_spans(context, &state, &listing, &replies, &cancellation);
-        Ok(catch_panic("a certificate", prove)?)
-    });
-    let certificates = proof.await??;
+    let prover = ListingProver::new(state, listing, replies)?;
+    let (certificates, last_round) = prover.add_proofs(context, &mut job.proofs).await?;
     if let Some(round) = last_round.filter(|_| quorum == Quorum::Majority) {
         context.link_service.journal.remove_through(round);
     }
-    Ok(encode(&certificates).into())
+    Ok(certificates)
 }
 
 #[cfg(test)]
@@ -354,16 +292,5 @@ mod tests {
             Settings { certifiers: Vec::new(), period: Duration::from_secs(600), owner_count: 8 };
         let get_seconds = |clock: u64| settings.get_poll_interval(1_000 * clock).as_secs();
         assert_eq!([600, 630, 715, 1_000, 1_170].map(get_seconds), [10, 10, 50, 150, 30]);
-    }
-
-    #[test]
-    fn period_waits_for_idle_cores_only_while_its_deadline_is_distant() {
-        let get_seconds = |(period_seconds, clock_seconds): (u64, u64)| {
-            let period = Duration::from_secs(period_seconds);
-            let settings = Settings { certifiers: Vec::new(), period, owner_count: 8 };
-            settings.get_idle_time(1, IDLE_PERIODS, 1_000 * clock_seconds).map(|it| it.as_secs())
-        };
-        let cases = [(600, 0), (600, 1_210), (600, 1_801), (30, 61)];
-        assert_eq!(cases.map(get_seconds), [Some(600), Some(590), None, None]);
     }
 }

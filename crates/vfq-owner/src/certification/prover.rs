@@ -1,16 +1,20 @@
-//! Proves the spans and the samples of a listing. This blocks.
+//! Proves the spans and the samples of a listing.
 //!
 //! Segments are a function of the stored rows, so the owner retains none for a period. It encodes
 //! those again that a merge or a compaction has replaced.
+
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tokio_util::sync::CancellationToken;
 use vfq_certificate::{
     PeriodSegments, ProveError, ProverLimits, ScanCache, SpanRows, prove_statement,
 };
-use vfq_core::encoding::decode;
+use vfq_core::encoding::{decode, encode};
 use vfq_core::keys::Signable;
 use vfq_core::root::OwnerRoot;
+use vfq_core::round::RoundId;
+use vfq_panic::catch_panic;
 use vfq_protocol::certification::{Listing, MAX_SAMPLE_COUNT, Sample, Span};
 use vfq_row_proof::{EncodedSegment, Layout, ListKind, Objective, SegmentSource};
 use vfq_verify::VerifiedOwnerState;
@@ -22,20 +26,75 @@ use crate::context::Context;
 use crate::error::OwnerError;
 use crate::segments::{PinnedSegments, SegmentStore, select_rows};
 use crate::version_proof::{is_erased, prove_version};
+use crate::workers::Queue;
 
-/// Returns the certificate of each span, and then the row proof of each sample. `replies` must have
-/// all that `listing` names.
-pub fn prove_spans(
-    context: &Context,
-    state: &VerifiedOwnerState,
-    listing: &Listing,
-    replies: &Replies,
-    cancellation: &CancellationToken,
-) -> Result<Vec<Bytes>, CertificationError> {
-    let (network, schema) = (state.catalog().network(), state.catalog().attributes());
-    let mut scans = ScanCache::new(schema);
-    let keys = context.identity.list_public_keys(state.record());
-    let prove_span = |Span { roots, replies: digests }: &Span| {
+pub struct ListingProver {
+    state: VerifiedOwnerState,
+    listing: Listing,
+    replies: Replies,
+    scans: ScanCache,
+}
+
+impl ListingProver {
+    /// `replies` must have all that `listing` names.
+    pub fn new(
+        state: VerifiedOwnerState,
+        listing: Listing,
+        replies: Replies,
+    ) -> Result<Self, CertificationError> {
+        if listing.samples.len() > MAX_SAMPLE_COUNT {
+            return Err(InvalidListing("it has too many samples"));
+        }
+        Ok(Self { scans: ScanCache::new(state.catalog().attributes()), state, listing, replies })
+    }
+
+    /// Completes `proofs`: the certificate of each span, and then the row proof of each sample.
+    /// Returns their encoding, and the last round of a reply.
+    ///
+    /// Each proof is a job, so the owners of a process divide the cores again for each.
+    pub async fn add_proofs(
+        mut self,
+        context: &Arc<Context>,
+        proofs: &mut Vec<Bytes>,
+    ) -> Result<(Bytes, Option<RoundId>), CertificationError> {
+        let cancellation = context.cancellation.child_token();
+        let _cancel_on_drop = cancellation.clone().drop_guard();
+        for index in proofs.len()..self.listing.spans.len() + self.listing.samples.len() {
+            let cancellation = cancellation.clone();
+            let job = context.run_job(Queue::Certificate, move |context| {
+                let proof = catch_panic("a certificate", || {
+                    match index.checked_sub(self.listing.spans.len()) {
+                        None => self.prove_span(context, index, &cancellation),
+                        Some(sample_index) => {
+                            self.prove_sample(context, sample_index, &cancellation)
+                        }
+                    }
+                })?;
+                Ok(proof.map(|proof| (proof, self)))
+            });
+            let (proof, prover) = job.await??;
+            proofs.push(proof);
+            self = prover;
+        }
+        // Releasing the replies of a period would delay the rounds on this thread.
+        let proofs = proofs.clone();
+        let job = context.run_job(Queue::Certificate, move |_| {
+            let Self { replies, scans: _scans, .. } = self;
+            Ok((encode(&proofs).into(), replies.into_values().map(|reply| reply.round).max()))
+        });
+        Ok(job.await?)
+    }
+
+    fn prove_span(
+        &mut self,
+        context: &Context,
+        index: usize,
+        cancellation: &CancellationToken,
+    ) -> Result<Bytes, CertificationError> {
+        let Self { state, listing, replies, scans } = self;
+        let (network, schema) = (state.catalog().network(), state.catalog().attributes());
+        let keys = context.identity.list_public_keys(state.record());
+        let Span { roots, replies: digests } = &listing.spans[index];
         if !roots.iter().all(|root| keys.iter().any(|key| root.verify(network, key).is_ok())) {
             return Err(InvalidListing("the owner has not signed a root"));
         }
@@ -81,10 +140,17 @@ pub fn prove_spans(
             },
         );
         Ok(certificate??.into())
-    };
-    let prove_sample = |Sample { root, reply, scan }: &Sample| {
-        let reply = &replies[reply];
-        let is_signed = reply.owner_root == root.body.compute_digest(network)
+    }
+
+    fn prove_sample(
+        &self,
+        context: &Context,
+        index: usize,
+        cancellation: &CancellationToken,
+    ) -> Result<Bytes, CertificationError> {
+        let Sample { root, reply, scan } = &self.listing.samples[index];
+        let (state, reply) = (&self.state, &self.replies[reply]);
+        let is_signed = reply.owner_root == root.body.compute_digest(state.catalog().network())
             && reply.results.iter().any(|(signed_scan, _)| signed_scan == scan);
         let scan = decode(scan).ok().filter(|_| is_signed);
         let scans = [scan.ok_or(InvalidListing("the owner has not signed a sample"))?];
@@ -100,11 +166,7 @@ pub fn prove_spans(
             drop,
         )?;
         Ok(proof.map_err(|reason| CertificationError::UnprovedSample(version, reason))?.argument)
-    };
-    if listing.samples.len() > MAX_SAMPLE_COUNT {
-        return Err(InvalidListing("it has too many samples"));
     }
-    listing.spans.iter().map(prove_span).chain(listing.samples.iter().map(prove_sample)).collect()
 }
 
 /// Encodes the segments that `root` has appended to `previous`. A stored one may have the same

@@ -46,7 +46,7 @@ pub async fn collect_replies<'a>(
     context: &Arc<Context>,
     certifiers: impl Iterator<Item = &'a (MemberId, PublicKey)>,
     (period, digest): DuePeriod,
-    (quorum, queue): (Quorum, Queue),
+    quorum: Quorum,
 ) -> Result<(Listing, Replies), CertificationError> {
     let mut routes = RouteSet::new(context, certifiers);
     let listing = loop {
@@ -59,9 +59,10 @@ pub async fn collect_replies<'a>(
             break listing;
         }
     };
-    let read_journal = context.run_job(queue, move |context| {
+    let journal = context.link_service.journal.create_snapshot();
+    let read_journal = context.run_job(Queue::Certificate, move |_| {
         let mut missing = HashSet::from_iter(listing.list_replies().copied());
-        let replies = context.link_service.journal.find_replies(&mut missing);
+        let replies = journal.find_replies(&mut missing);
         Ok((listing, replies, Vec::from_iter(missing)))
     });
     let (listing, mut replies, missing) = read_journal.await?;
@@ -73,7 +74,7 @@ pub async fn collect_replies<'a>(
         let (start_time, route) = (Instant::now(), routes.get_next()?);
         let (page, digests, keys) =
             (route.fetch_replies(period, digests).await, digests.to_vec(), keys.clone());
-        let check_page = context.run_job(queue, move |context| {
+        let check_page = context.run_job(Queue::Certificate, move |context| {
             let check_reply = |(digest, reply): (Hash, SignedReply)| {
                 let network = context.identity.trust.network();
                 let is_valid = reply.compute_digest() == digest

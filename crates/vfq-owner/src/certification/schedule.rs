@@ -30,6 +30,8 @@ pub struct Job {
     /// Those that await it.
     pub certifiers: Vec<MemberId>,
     pub failure_count: u32,
+    /// The first proofs of the listing, including those of an attempt that has failed later.
+    pub proofs: Vec<Bytes>,
 }
 
 /// The encoded certificates of a listing.
@@ -57,6 +59,8 @@ struct ListingState {
     /// Identifies the certificates in `result`.
     upload_id: Nonce,
     failure_count: u32,
+    /// The [`Job::proofs`] of a failed attempt.
+    proofs: Vec<Bytes>,
 }
 
 impl Schedule {
@@ -69,6 +73,7 @@ impl Schedule {
                 result: None,
                 upload_id: Nonce([0; 32]),
                 failure_count: 0,
+                proofs: Vec::new(),
             });
         }
         self.due_periods.insert(certifier, due_periods);
@@ -125,23 +130,24 @@ impl Schedule {
         let (.., due, certifiers) = candidates.min()?;
         let state = self.listings.get_mut(&due)?;
         state.is_running = true;
-        Some(Job { due, certifiers, failure_count: state.failure_count })
+        let proofs = std::mem::take(&mut state.proofs);
+        Some(Job { due, certifiers, failure_count: state.failure_count, proofs })
     }
 
     /// Records the `result` that took `duration`. It stands for `lifetime`.
     pub fn finish_job(
         &mut self,
-        due: DuePeriod,
+        job: Job,
         result: Result<Bytes, String>,
         duration: Duration,
         lifetime: Duration,
     ) {
-        let state = self.listings.get_mut(&due).expect("a running listing is retained");
+        let state = self.listings.get_mut(&job.due).expect("a running listing is retained");
         match result {
             Ok(_) => {
                 (self.proved_count, self.last_proving_time) = (self.proved_count + 1, duration)
             }
-            Err(_) => state.failure_count += 1,
+            Err(_) => (state.failure_count, state.proofs) = (job.failure_count + 1, job.proofs),
         }
         state.upload_id = Nonce(rand::random());
         (state.is_running, state.result) = (false, Some((result, Instant::now() + lifetime)));
@@ -184,6 +190,23 @@ mod tests {
         Some(schedule.start_job(quorum, SECOND, Instant::now())?.due.0)
     }
 
+    fn start_job(schedule: &mut Schedule) -> Job {
+        schedule.start_job(Quorum::Majority, SECOND, Instant::now()).unwrap()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn proofs_outlast_a_failure_but_not_an_upload_that_leaves_the_listing_due() {
+        let schedule = &mut Schedule::default();
+        (0..3).for_each(|id| schedule.set_due_periods(MemberId(id), vec![(7, Hash::ZERO)]));
+        for (result, expected_count) in [(Err(()), 0), (Err(()), 1), (Ok(()), 2), (Ok(()), 0)] {
+            let mut job = start_job(schedule);
+            assert_eq!(job.proofs.len(), expected_count);
+            job.proofs.push(Bytes::from("span"));
+            let result = result.map(|()| Bytes::new()).map_err(|()| String::new());
+            schedule.finish_job(job, result, SECOND, Duration::ZERO);
+        }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn listings_of_a_minority_never_precede_that_of_the_majority() {
         let (schedule, due) = (&mut Schedule::default(), |period| (period, Hash::ZERO));
@@ -202,8 +225,8 @@ mod tests {
         let (schedule, due) = (&mut Schedule::default(), (7, Hash::ZERO));
         (0..3).for_each(|id| schedule.set_due_periods(MemberId(id), vec![due]));
         for result in [Err("failure".to_owned()), Ok(Bytes::from("certificates"))] {
-            assert_eq!(start_period(schedule, Quorum::Majority), Some(7));
-            schedule.finish_job(due, result.clone(), SECOND, SECOND);
+            let job = start_job(schedule);
+            schedule.finish_job(job, result.clone(), SECOND, SECOND);
             assert_eq!(schedule.get_upload(&due).map(|it| it.bytes), result.clone().ok());
             assert_eq!(schedule.get_status().error, result.err());
             assert_eq!(start_period(schedule, Quorum::Majority), None);
@@ -217,8 +240,8 @@ mod tests {
     async fn listing_is_not_proved_again_while_its_upload_continues() {
         let (schedule, due) = (&mut Schedule::default(), (7, Hash::ZERO));
         (0..3).for_each(|id| schedule.set_due_periods(MemberId(id), vec![due]));
-        assert_eq!(start_period(schedule, Quorum::Majority), Some(7));
-        schedule.finish_job(due, Ok(Bytes::from("certificates")), SECOND, 2 * SECOND);
+        let job = start_job(schedule);
+        schedule.finish_job(job, Ok(Bytes::from("certificates")), SECOND, 2 * SECOND);
         for _ in 0..3 {
             schedule.extend_lifetime(&due, 2 * SECOND);
             tokio::time::advance(SECOND).await;

@@ -79,12 +79,7 @@ impl OwnerHost {
         let defaults = select_storage_options(directory, owner_ids.clone(), host_count)?;
         let announced =
             directory.settings().dataset.build_schema().get(PATIENT_ID.index()).cloned();
-        let (late_periods, reports) = tokio::sync::mpsc::unbounded_channel();
-        // An owner with a core of its own proves late periods, as a real one does.
-        let certifying =
-            owner_ids.clone().filter(|&it| directory.settings().is_certifying(OwnerId(it)));
-        let late_periods = (certifying.count() > core_count).then_some(late_periods);
-        let waiver = waiver::waive_periods(directory.clone(), owner_ids.clone(), reports);
+        let waiver = waiver::waive_periods(directory.clone(), owner_ids.clone());
         let _waiver = AbortOnDropHandle::new(tokio::spawn(waiver));
         let mut starts = Vec::new();
         for (id, runtime) in owner_ids.map(OwnerId).zip(runtimes.iter().cycle()) {
@@ -109,7 +104,6 @@ impl OwnerHost {
             } else if let Some(row_count) = find_count(&settings.hidden_rows) {
                 options.interceptor = Some(Arc::new(HiddenRows::new(&data, row_count)?));
             }
-            options.late_periods = late_periods.clone().filter(|_| options.interceptor.is_none());
             hooks.configure_owner(id, &mut options);
             let (dataset, hooks) = (directory.dataset().clone(), hooks.clone());
             starts.push(runtime.spawn(async move {
