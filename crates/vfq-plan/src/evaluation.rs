@@ -9,6 +9,7 @@ use vfq_core::ids::OwnerId;
 use vfq_core::row_scan::GroupSummary;
 use vfq_core::scan::{GroupKey, GroupTotals};
 use vfq_core::schema::find_patient_key;
+use vfq_core::value_set::ValueSet;
 
 use super::differences::Differences;
 use super::histogram::MAX_STATISTICS_WITH_MARGIN;
@@ -51,6 +52,9 @@ pub enum EvaluationError {
     /// A histogram is too coarse to determine an order statistic. This plan has finer ones.
     #[error("the histograms of the plan do not determine an order statistic")]
     NeedsRefinement(Plan),
+    /// A range of several keys may hold a row of a ranking. The keys among these codes decide it.
+    #[error("the ranges of the plan do not show that the omitted codes are less frequent")]
+    UndecidedRanking(ValueSet),
     /// SQL would treat the rows without a patient key as one more patient, or `NOT IN` as unknown.
     #[error(
         "some matching rows have no patient_id, which SQL treats as one more patient, and \
@@ -63,6 +67,13 @@ pub enum EvaluationError {
          NOT NULL` to their condition"
     )]
     UndatedRows,
+}
+
+impl EvaluationError {
+    /// Returns whether a finer plan may have a result.
+    pub fn needs_refinement(&self) -> bool {
+        matches!(self, Self::NeedsRefinement(_) | Self::UndecidedRanking(_))
+    }
 }
 
 /// The indexes of the groups on which a result depends.
@@ -269,6 +280,9 @@ impl BoundPlan {
         groups: &[ResultGroup],
     ) -> Result<(Vec<ResultRow>, DecidingGroups), Failure> {
         let query = &self.query;
+        if let Some(ranges) = &self.keys.code_ranges {
+            ranges.check_groups(groups).map_err(|error| (error, Vec::new()))?;
+        }
         let tie_breakers = (0..query.groups.len()).map(Term::Key);
         let tie_breakers =
             tie_breakers.map(|term| SortKey { term, is_descending: false, has_nulls_first: false });

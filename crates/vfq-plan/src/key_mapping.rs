@@ -7,7 +7,8 @@ use super::grouping::{Groupings, choose_groupings, choose_histogram_grouping};
 use super::histogram::Histogram;
 use super::{PlanError, Quantity, Source};
 use crate::query::{Query, QueryColumn};
-use crate::resolution::Resolution;
+use crate::ranking::{CodeRanges, Ranking};
+use crate::resolution::{MAX_HISTOGRAM_BOUNDARIES, Resolution};
 
 /// The groupings of each scan of a query.
 #[derive(Debug, Clone)]
@@ -16,16 +17,27 @@ pub(super) struct KeyMapping {
     pub groupings: Groupings,
     /// One for each of [`Query::list_histograms`].
     pub histograms: Vec<Histogram>,
+    /// The ranges that replace the keys of a ranking.
+    pub code_ranges: Option<CodeRanges>,
 }
 
 impl KeyMapping {
-    /// Gives the histograms `resolutions`, or else those with which a search starts.
+    /// Gives the histograms or the ranking `resolutions`, or else those with which a search starts.
     pub fn new(
         query: &Query,
         schema: &[Attribute],
         resolutions: Option<&[Resolution]>,
     ) -> Result<Self, PlanError> {
         let (groupings, sources) = (choose_groupings(query, schema)?, query.list_histograms());
+        if let Some([Resolution::CodeRanges(boundaries)]) = resolutions {
+            let ranking = Ranking::find(query, schema)
+                .filter(|_| boundaries.len() <= MAX_HISTOGRAM_BOUNDARIES);
+            let ranking = ranking.ok_or(PlanError::InvalidResolutions)?;
+            let ranges =
+                CodeRanges::new(ranking, boundaries).ok_or(PlanError::InvalidResolutions)?;
+            let groupings = [(ranking.attribute.into(), ranges.to_partition().into())].into();
+            return Ok(Self { groupings, histograms: Vec::new(), code_ranges: Some(ranges) });
+        }
         if resolutions.is_some_and(|resolutions| {
             resolutions.len() != sources.len() || !resolutions.iter().all(Resolution::is_valid)
         }) {
@@ -51,7 +63,7 @@ impl KeyMapping {
                     groupings,
                 }
             });
-        Ok(Self { histograms: histograms.collect(), groupings })
+        Ok(Self { histograms: histograms.collect(), groupings, code_ranges: None })
     }
 
     /// Returns the index of the histogram that `source` names, if any.

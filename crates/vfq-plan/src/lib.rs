@@ -1,7 +1,8 @@
 //! Plans, and the check that a plan computes its query.
 //!
-//! A plan only chooses the resolution of histograms, and what masking counts. [`bind_plan`] derives
-//! the scans from the query, so no plan, however it was made, can change what the result means.
+//! A plan only chooses the resolution of histograms and rankings, and what masking counts.
+//! [`bind_plan`] derives the scans from the query, so no plan, however it was made, can change what
+//! the result means.
 
 mod arithmetic;
 mod cell;
@@ -18,6 +19,7 @@ mod owner_classes;
 pub mod parallel;
 mod patient_scans;
 pub mod query;
+mod ranking;
 mod record_counts;
 mod resolution;
 mod result_group;
@@ -36,6 +38,7 @@ pub use self::evaluation::{Evaluation, EvaluationError};
 use self::key_mapping::KeyMapping;
 use self::masking_scans::{MaskingScans, list_sums};
 pub use self::owner_classes::MAX_OWNER_CLASSES;
+pub use self::ranking::Ranking;
 pub use self::resolution::{MAX_HISTOGRAM_BOUNDARIES, Resolution};
 pub use self::subquery::{Decomposition, Quantity, Subquery};
 use crate::query::Query;
@@ -54,7 +57,8 @@ type Source = (Option<usize>, Quantity);
 pub enum Plan {
     /// Owners evaluate the row scans, and commit their results in a round.
     OnDemand,
-    /// Like `OnDemand`, with this resolution for each of [`Query::list_histograms`].
+    /// Like `OnDemand`, with this resolution for each of [`Query::list_histograms`], or for the
+    /// key of a [`Ranking`].
     Refined(Vec<Resolution>),
     /// Like `Refined`, or `OnDemand` without resolutions, with [`Decomposition::add_masking_scans`].
     Masked(Option<Vec<Resolution>>),
@@ -110,9 +114,10 @@ pub enum PlanError {
         "the conditions on owner columns produce more than {MAX_OWNER_CLASSES} distinct row filters"
     )]
     TooManyOwnerClasses,
-    /// The resolutions do not match the query's histograms.
+    /// The resolutions do not match the query's histograms or ranking.
     #[error(
-        "the plan needs one resolution of at most {MAX_HISTOGRAM_BOUNDARIES} boundaries for each histogram"
+        "the plan needs one resolution of at most {MAX_HISTOGRAM_BOUNDARIES} boundaries for each \
+         histogram, or for the key of a ranking"
     )]
     InvalidResolutions,
     /// Several groups of a scan would make one result group.

@@ -21,13 +21,15 @@ const MAX_PARTS_PER_RANGE: usize = 64;
 /// each range, and the order statistics of more groups may well share few values.
 const MAX_GROUPS_AT_CAPACITY: usize = 128;
 
-/// How finely a histogram divides the values of its attribute.
+/// How finely a histogram or a ranking divides the values of its attribute.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Resolution {
     /// Each value is counted separately.
     Exact,
     /// A range starts at each of these stored integers.
     Ranges(BTreeSet<i64>),
+    /// A range starts at each of these texts. Only the key of a [`Ranking`](crate::Ranking) has this.
+    CodeRanges(BTreeSet<String>),
 }
 
 /// The first and the last stored integer of a range.
@@ -62,9 +64,13 @@ impl Resolution {
         Self::Ranges(boundaries)
     }
 
-    /// Returns whether the resolution has at most [`MAX_HISTOGRAM_BOUNDARIES`].
+    /// Returns whether a histogram can have the resolution.
     pub(super) fn is_valid(&self) -> bool {
-        !matches!(self, Self::Ranges(boundaries) if boundaries.len() > MAX_HISTOGRAM_BOUNDARIES)
+        match self {
+            Self::Exact => true,
+            Self::Ranges(boundaries) => boundaries.len() <= MAX_HISTOGRAM_BOUNDARIES,
+            Self::CodeRanges(_) => false,
+        }
     }
 
     /// Adds the boundaries of `other`. A search that keeps all boundaries ends even while the rows

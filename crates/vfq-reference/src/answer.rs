@@ -267,7 +267,7 @@ impl<'a> Verifier<'a> {
         assurance: &'static str,
         get_cells: impl Fn(&BoundPlan, OwnerId) -> Result<Vec<Cells>>,
     ) -> Result<StatementResult> {
-        let (Statement { sql, plan }, min_coverage) =
+        let (statement @ Statement { sql, plan, .. }, min_coverage) =
             (&self.statements[index], self.inputs.policy.min_coverage);
         let (mut included, mut excluded) = (Vec::new(), Vec::new());
         for &owner in &plan.selected_owners {
@@ -293,7 +293,7 @@ impl<'a> Verifier<'a> {
                 }
             }
         }
-        let (sql, table) = (sql.to_string(), evaluate_plan(plan, &scans)?.table?);
+        let (sql, table) = (sql.to_string(), evaluate_plan(statement, &scans)?.table?);
         let assurance = if included.is_empty() { "committed" } else { assurance };
         Ok(StatementResult { sql, assurance, table, included, excluded, coverage })
     }
@@ -310,7 +310,7 @@ pub(crate) fn list_scans(
     })
 }
 
-fn evaluate_plan(plan: &BoundPlan, scans: &[Groups]) -> Result<Evaluation> {
+fn evaluate_plan(statement: &Statement, scans: &[Groups]) -> Result<Evaluation> {
     let mut scan_totals = vec![GroupTotals::new(); scans.len()];
     for (totals, groups) in scan_totals.iter_mut().zip(scans) {
         ensure!(groups.len() <= MAX_SCAN_GROUPS, "a scan has over {MAX_SCAN_GROUPS} groups");
@@ -322,8 +322,11 @@ fn evaluate_plan(plan: &BoundPlan, scans: &[Groups]) -> Result<Evaluation> {
             totals.insert(key.clone(), sum);
         }
     }
+    if let Some(check) = &statement.range_check {
+        check.verify_totals(&scan_totals)?;
+    }
     let get_absolute_sum = |scan: usize, key: &GroupKey, measure: usize| {
         scans[scan][key].iter().map(|part| part.measures[measure].sum.unsigned_abs()).sum()
     };
-    Ok(plan.evaluate(&scan_totals, &get_absolute_sum))
+    Ok(statement.plan.evaluate(&scan_totals, &get_absolute_sum))
 }

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use vfq_sql::model::*;
 
 use crate::format::Plan;
+use crate::ranking::RangeCheck;
 use crate::state::{Registry, list_records};
 
 const MAX_MEASURES: usize = 4;
@@ -14,6 +15,7 @@ const MAX_MEASURES: usize = 4;
 pub struct Statement<'a> {
     pub sql: &'a str,
     pub plan: BoundPlan,
+    pub range_check: Option<RangeCheck>,
 }
 
 pub fn bind_statement<'a>(sql: &'a str, plan: &Plan, registry: &Registry) -> Result<Statement<'a>> {
@@ -39,8 +41,13 @@ pub fn bind_statement<'a>(sql: &'a str, plan: &Plan, registry: &Registry) -> Res
         })?;
     }
     let scan_indexes = assign_round_scans(&parts);
+    let mut range_check = None;
+    if let Some([Resolution::CodeRanges(boundaries)]) = resolutions {
+        let ranking = Ranking::find(&query, schema).context("the statement is no ranking")?;
+        range_check = Some(RangeCheck::new(ranking, boundaries, &parts, &scan_indexes)?);
+    }
     let plan = BoundPlan::new(&query, parts, &scan_indexes);
-    Ok(Statement { sql, plan })
+    Ok(Statement { sql, plan, range_check })
 }
 
 /// Returns the index of each subquery's scan.

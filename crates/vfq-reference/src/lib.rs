@@ -7,7 +7,7 @@
 //! | --- | --- |
 //! | `answer`, `format` | saved-answers.md |
 //! | `hashing`, `steward`, `checkpoint`, `state` | log-format.md |
-//! | `binding` | saved-answers.md, "Binding" |
+//! | `binding`, `ranking` | saved-answers.md, "Binding" and "Rankings" |
 //! | `bits`, `cells` | row-index.md, "Encoding of cells" |
 //! | `row_proof` | row-proofs.md |
 //! | `logged` | certified-answers.md |
@@ -22,6 +22,7 @@ mod checkpoint;
 mod format;
 mod hashing;
 mod logged;
+mod ranking;
 mod row_proof;
 mod state;
 mod steward;

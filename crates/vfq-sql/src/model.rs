@@ -17,4 +17,6 @@ pub use vfq_core::state::OwnerValues;
 pub use vfq_core::value::Value;
 pub use vfq_core::value_set::ValueSet;
 pub use vfq_plan::table::ResultTable;
-pub use vfq_plan::{BoundPlan, BoundRowScan, Decomposition, Evaluation, Resolution};
+pub use vfq_plan::{
+    BoundPlan, BoundRowScan, Decomposition, Evaluation, Quantity, Ranking, Resolution,
+};

@@ -15,7 +15,6 @@ use vfq_core::attestation::AttestationProofs;
 use vfq_core::ids::OwnerId;
 use vfq_core::schema::Attribute;
 use vfq_files::FileFormat;
-use vfq_plan::EvaluationError;
 use vfq_plan::query::Query;
 use vfq_verify::VerifiedState;
 use vfq_verify::answer::logged::{
@@ -67,8 +66,8 @@ pub enum FinalizationError {
     )]
     Exception(BTreeSet<u64>),
     #[error(
-        "repeat the query: without these uncertified owners, a quantile or an extreme needs other \
-         histograms: {}",
+        "repeat the query: without these uncertified owners, a quantile, an extreme or a ranking \
+         needs other histograms: {}",
         describe_owners(.0)
     )]
     NeedsRefinement(BTreeSet<OwnerId>),
@@ -179,5 +178,5 @@ fn convert_error(error: LoggedError) -> QueryError {
 
 fn needs_refinement(error: &LoggedError) -> bool {
     let LoggedError::Answer(AnswerError::Evaluation { error, .. }) = error else { return false };
-    matches!(error, EvaluationError::NeedsRefinement(_))
+    error.needs_refinement()
 }

@@ -7,6 +7,7 @@ pub mod machine;
 mod options;
 mod pinned;
 mod planning;
+mod ranking;
 mod size_limits;
 mod subscriptions;
 
@@ -15,7 +16,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use vfq_plan::EvaluationError;
+use vfq_plan::{EvaluationError, Plan};
 use vfq_verify::answer::{AnswerError, validate_request};
 
 pub(crate) use self::concurrency::ConcurrencyLimit;
@@ -67,7 +68,7 @@ impl Session {
     }
 
     /// Repeats the attempt, in a new round, if its row proofs cannot be completed at its checkpoint,
-    /// a pin's owners have changed, an order statistic needs a finer plan, or the checkpoint has
+    /// a pin's owners have changed, a statement needs a finer plan, or the checkpoint has
     /// expired. The caller's timeout bounds the loop.
     async fn run_query(
         &self,
@@ -78,7 +79,9 @@ impl Session {
         let (start, synchronizer) = (Instant::now(), self.synchronizer());
         let (mut stats, mut refined_plans) = (AnswerStats::default(), RefinedPlans::new());
         let mut refinement_counts = BTreeMap::<String, usize>::new();
-        let mut earliest_state = None;
+        let mut earliest_state = self
+            .plan_rankings(sqls, &BTreeMap::new(), &mut refined_plans, options, &mut stats)
+            .await?;
         loop {
             let (plans, pending) = (&refined_plans, &row_proofs.pending_owners);
             let contributions = match options.pin.as_deref().map(|name| (name, pending)) {
@@ -128,15 +131,23 @@ impl Session {
             let mut refinements = committed.list_refinements();
             let result = result
                 .and_then(|()| measure_cpu_time(&mut stats.verify_cpu_time, || committed.finish()));
-            if let Err(AnswerError::Evaluation {
-                sql,
-                error: EvaluationError::NeedsRefinement(plan),
-            }) = result
+            if let Err(AnswerError::Evaluation { sql, error }) = &result
+                && error.needs_refinement()
             {
-                refinements.insert(sql, plan);
-                for (sql, mut plan) in refinements {
+                refinements.insert(sql.clone(), error.clone());
+                let mut undecided_codes = BTreeMap::new();
+                for (sql, error) in refinements {
                     let refinement_count = refinement_counts.entry(sql.clone()).or_default();
                     *refinement_count += 1;
+                    let mut plan = match error {
+                        EvaluationError::NeedsRefinement(plan) => plan,
+                        EvaluationError::UndecidedRanking(codes) if *refinement_count == 1 => {
+                            undecided_codes.insert(sql, codes);
+                            continue;
+                        }
+                        // All cells decide any ranking.
+                        _ => Plan::OnDemand,
+                    };
                     if *refinement_count > MAX_PRUNING_REFINEMENTS
                         && let Some((_, previous)) = refined_plans.get(&sql)
                     {
@@ -145,6 +156,15 @@ impl Session {
                     let query = parse_statement(&sql, options.dialect, &timed_state.state)?;
                     refined_plans.insert(sql, (query, plan));
                 }
+                let sqls = Vec::from_iter(undecided_codes.keys().map(String::as_str));
+                self.plan_rankings(
+                    &sqls,
+                    &undecided_codes,
+                    &mut refined_plans,
+                    options,
+                    &mut stats,
+                )
+                .await?;
                 continue;
             }
             // This is the moment of acceptance. In a new attempt, the row proofs so far still prove

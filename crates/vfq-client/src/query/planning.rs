@@ -22,13 +22,14 @@ use crate::{QueryError, QueryOptions};
 /// The tag and the length that accompany an owner's cells.
 const RESULT_OVERHEAD_BYTES: u64 = 10;
 
-/// The plan of each statement, by its text, whose first histograms were too coarse. It is valid
-/// only while the statement resolves to the same query.
+/// The plan of each statement, by its text, whose first histograms were too coarse or which ranks
+/// ranges of codes. It is valid only while the statement resolves to the same query.
 pub type RefinedPlans = BTreeMap<String, (Query, Plan)>;
 
 /// The statements of one query, planned at one state.
 #[derive(Clone)]
 pub struct QueryPlan {
+    /// Empty if the statements are hints, whose queries have no text.
     sqls: Vec<String>,
     refined_plans: RefinedPlans,
     pub(super) options: QueryOptions,
@@ -52,6 +53,26 @@ impl QueryPlan {
     ) -> Result<(Self, AnswerVerifier), QueryError> {
         require_current_format(state)?;
         let statements = plan_statements(&sqls, &options, &refined_plans, state)?;
+        let (plan, verifier) = Self::from_statements(statements, options, state)?;
+        Ok((Self { sqls, refined_plans, ..plan }, verifier))
+    }
+
+    /// Plans the hints of a query with `options`. The owners that answer suffice.
+    pub(super) fn for_hints(
+        statements: Vec<(Statement, Query)>,
+        options: &QueryOptions,
+        state: &VerifiedState,
+    ) -> Result<Self, QueryError> {
+        let options = QueryOptions { min_coverage: 0.0, ..options.clone() };
+        Ok(Self::from_statements(statements, options, state)?.0)
+    }
+
+    fn from_statements(
+        statements: Vec<(Statement, Query)>,
+        options: QueryOptions,
+        state: &VerifiedState,
+    ) -> Result<(Self, AnswerVerifier), QueryError> {
+        let (sqls, refined_plans) = Default::default();
         let verifier = AnswerVerifier::new(state, options.get_policy(), statements.clone())
             .map_err(QueryError::InvalidRequest)?;
         let (scans, result_bytes) =
@@ -86,6 +107,9 @@ impl QueryPlan {
         &self,
         state: &VerifiedState,
     ) -> Result<(Self, AnswerVerifier), QueryError> {
+        if self.sqls.is_empty() {
+            return Self::from_statements(self.statements.clone(), self.options.clone(), state);
+        }
         Self::new(self.sqls.clone(), self.refined_plans.clone(), self.options.clone(), state)
     }
 

@@ -15,10 +15,11 @@ use vfq_reference::Answer;
 use vfq_replica::testing::{TestRound, derive_key};
 use vfq_sql::parse_query;
 use vfq_verify::answer::logged::{LoggedAnswer, SavedEntry};
-use vfq_verify::answer::{AnswerVerifier, ReportedReason, VerifiedAnswer};
+use vfq_verify::answer::{AnswerVerifier, ReportedReason, Statement, VerifiedAnswer};
 
 use crate::mutations::run_seeded_cases;
 use crate::network::{NETWORK, Network, OWNER_COUNT, POLICY};
+use crate::rankings::{UNDECIDED, list_keys, select_candidates};
 use crate::{Errors, build_trust, compare_on_file, mutate_byte, sign_file, sign_file_as};
 
 const STATEMENTS: [&str; 2] = [
@@ -55,13 +56,16 @@ impl Case {
     }
 
     fn run(network: &Network, sqls: &[&str], pin: Option<PinId>) -> Self {
-        let statements = Vec::from_iter(sqls.iter().map(|sql| network.plan_statement(sql)));
+        Self::run_plans(network, sqls.iter().map(|sql| network.plan_statement(sql)).collect(), pin)
+    }
+
+    fn run_plans(network: &Network, statements: Vec<Statement>, pin: Option<PinId>) -> Self {
         let plans = Vec::from_iter(statements.iter().map(|other| network.bind_statement(other)));
         let scans = plans.iter().flat_map(|plan| &plan.row_scans).map(|bound| &bound.scan);
         let set_pin = |request: &mut RoundRequest| request.pin = pin;
         let mut round = TestRound::open_edited(&network.registry, scans, set_pin, |_| ());
-        let queries = sqls.iter().map(|sql| parse_query(sql, network.schema()).unwrap());
-        let statements = statements.into_iter().zip(queries).collect();
+        let queries = statements.iter().map(|it| parse_query(&it.sql, network.schema()).unwrap());
+        let statements = statements.iter().cloned().zip(queries).collect();
         let mut verifier =
             AnswerVerifier::new(round.round.root_state(), POLICY, statements).unwrap();
         round.add_cells(&mut verifier, |scan, owner| Some(network.encode_cells(owner, scan)));
@@ -133,6 +137,33 @@ fn files_have_the_live_tables_at_their_level() {
             let results = compare_verifiers(&logged, expected).unwrap().statements;
             assert!(results.iter().map(|result| &result.table).eq(case.answer.tables()));
             assert!(results.iter().all(|result| result.assurance == expected));
+        }
+    }
+}
+
+#[test]
+fn ranking_is_rejected_if_a_longer_limit_or_an_exclusion_admits_an_omitted_code() {
+    let (key, condition) = ("diagnosis_code", "owner_id IN (0, 2)");
+    let (keys, counts) = list_keys(key, "COUNT(*)", condition);
+    let limit = (3..).find(|&index| counts[index - 1] != counts[index]).unwrap();
+    let build_sql = |limit: usize| {
+        format!(
+            "SELECT {key}, COUNT(*) FROM records WHERE {condition} AND {key} IS NOT NULL \
+             GROUP BY 1 ORDER BY 2 DESC LIMIT {limit}"
+        )
+    };
+    let statement = Statement::new(&build_sql(limit), select_candidates(key, &keys, limit));
+    let expected = Case::new(&[&statement.sql]).answer;
+    for pin in [None, Some(PinId(0))] {
+        let case = Case::run_plans(&CERTIFIED_NETWORK, vec![statement.clone()], pin);
+        for logged in [case.build_pending(), case.build_certified()] {
+            let result = compare_verifiers(&logged, "valid").unwrap().statements.remove(0);
+            assert_eq!(&result.table, expected.table());
+            let [mut longer, mut narrower] = [logged.clone(), logged];
+            longer.groups[0].statements[0].sql = build_sql(limit + 1);
+            assert_rejected(&longer, UNDECIDED);
+            narrower.groups[0].exclusions.insert(OwnerId(0), ReportedReason::NotRequested);
+            assert_rejected(&narrower, UNDECIDED);
         }
     }
 }

@@ -8,6 +8,7 @@ mod network;
 mod patients;
 mod pins;
 mod proof_rule;
+mod rankings;
 mod rotations;
 mod valid_answers;
 

@@ -12,6 +12,7 @@ mod owners;
 mod pins;
 mod positions;
 mod quantiles;
+mod rankings;
 
 use std::sync::Arc;
 use std::time::Duration;

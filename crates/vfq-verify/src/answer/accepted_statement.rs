@@ -119,7 +119,7 @@ impl AcceptedStatement {
         let groups = Vec::from_iter(summaries.iter().map(|summary| &summary.groups));
         let Evaluation { table, cell_indexes, extreme_indexes } =
             self.plan.evaluate_summaries(&groups);
-        let needs_refinement = matches!(table, Err(EvaluationError::NeedsRefinement(_)));
+        let needs_refinement = table.as_ref().is_err_and(EvaluationError::needs_refinement);
         let has_overflow = table.is_err() && !needs_refinement;
         let table = table
             .map_err(|error| AnswerError::Evaluation { sql: self.statement.sql.clone(), error });

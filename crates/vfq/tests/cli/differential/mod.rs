@@ -9,6 +9,7 @@ mod columns;
 mod generator;
 mod outer;
 mod patients;
+mod rankings;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
