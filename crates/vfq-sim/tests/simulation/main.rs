@@ -15,6 +15,7 @@ mod fixture;
 mod measurements;
 mod mirror;
 mod network;
+mod noisy_machines;
 mod overload;
 mod owner;
 mod reachability;

@@ -58,6 +58,8 @@ pub enum Event {
     Timeout(LinkId, u32),
     Resume(Party),
     Fault(Fault, Duration),
+    /// A pause that is too short to excuse anything.
+    ShortPause(Party, Duration),
     /// The index of a client and of a statement.
     Query(usize, usize),
     Append(usize),

@@ -27,7 +27,7 @@ struct Totals {
     retry_count: usize,
 }
 
-fn create_world(owner_count: u32, coordinator_count: u32) -> World {
+pub fn create_world(owner_count: u32, coordinator_count: u32) -> World {
     let fixture = Box::leak(Fixture::new(owner_count, coordinator_count).into());
     let mut world = start_world(fixture, 0, Duration::from_millis(20));
     let build_statement = |age| format!("SELECT COUNT(*) FROM records WHERE age < {age}");
@@ -42,7 +42,7 @@ fn run_load(mut world: World, rate: u32, seconds: u32, skipped_time: Duration) -
     summarize_load(&world, skipped_time)
 }
 
-fn offer_load(world: &mut World, rate: u32, seconds: u32) {
+pub fn offer_load(world: &mut World, rate: u32, seconds: u32) {
     for index in 0..(rate * seconds) as usize {
         let time = START_TIME + Duration::from_secs(index as u64) / rate;
         let query = Event::Query(index % CLIENT_COUNT, index % world.checker.statements.len());

@@ -186,6 +186,10 @@ impl World {
             }
             Event::Resume(party) => self.resume_party(party),
             Event::Fault(fault, duration) => self.start_fault(fault, now + duration),
+            Event::ShortPause(party, duration) => {
+                self.start_fault(Fault::Pause(party), now + duration);
+                self.checker.faults.pop();
+            }
             Event::Query(index, statement_index) => {
                 let sql = self.checker.statements[statement_index].clone();
                 if self.hosts[&Party::Client(index)].inbox.is_none() {
