@@ -63,19 +63,25 @@ impl DelayBudgets {
         now: Duration,
     ) -> Option<(Delay, Option<Duration>)> {
         let overdue_time = queue.overdue_time?;
+        let progress_end = queue.progress_end.filter(|_| !is_congested);
+        let next_change = progress_end.filter(|&end| now < end);
+        let has_progress = queue.progress_time.is_some() && next_change == progress_end;
         // A shorter explanation would delay clients until the next status, and so beyond its end.
-        if let Some(end) = self.explain_delay(owner, queue, lane, now + MIN_STATUS_INTERVAL, now) {
+        let time = now + MIN_STATUS_INTERVAL;
+        if let Some(end) = self.explain_delay(owner, (queue, has_progress), lane, time, now) {
+            let end = end.min(next_change.unwrap_or(end));
             return Some((Delay::Evaluating { is_costly: true }, Some(end)));
         }
         let OwnerBudgets { unexplained, lanes } = self.get_budgets(owner);
-        let is_awaited = queue.progress_time.is_some()
+        if has_progress
             && ((is_congested && lanes[lane.lane.index()].tolerated.charge_time(now))
-                || unexplained.charge_time(now));
-        let delay = match is_awaited {
-            true => Delay::Evaluating { is_costly: false },
-            false => Delay::OverdueSince(overdue_time.max(queue.get_first_end().estimated)),
-        };
-        Some((delay, None))
+                || unexplained.charge_time(now))
+        {
+            return Some((Delay::Evaluating { is_costly: false }, next_change));
+        }
+        let silence_time = progress_end.filter(|_| !has_progress).unwrap_or_default();
+        let time = overdue_time.max(queue.get_first_end().estimated).max(silence_time);
+        Some((Delay::OverdueSince(time.min(now)), None))
     }
 
     /// Returns whether the work in `queue` explains that its oldest request reaches the owner's timeout.
@@ -89,7 +95,8 @@ impl DelayBudgets {
         queue.list_requests().next().is_some_and(|request| {
             let (lane, timeout_time) =
                 (LaneId { round: request.round, lane }, request.send_time + LANE_TIMEOUT);
-            self.explain_delay(owner, queue, lane, timeout_time, now).is_some()
+            let has_progress = queue.progress_time.is_some();
+            self.explain_delay(owner, (queue, has_progress), lane, timeout_time, now).is_some()
         })
     }
 
@@ -117,12 +124,12 @@ impl DelayBudgets {
     fn explain_delay(
         &mut self,
         owner: OwnerId,
-        queue: &RequestQueue,
+        (queue, has_progress): (&RequestQueue, bool),
         lane: LaneId,
         time: Duration,
         now: Duration,
     ) -> Option<Duration> {
-        if queue.progress_time.is_none() {
+        if !has_progress {
             // Later requests excuse no owner that is silent beyond the estimate of the oldest.
             return Some(queue.get_first_end().estimated).filter(|&end| time < end);
         }

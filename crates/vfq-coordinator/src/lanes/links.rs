@@ -11,7 +11,7 @@ use vfq_protocol::proofs::MissingReason;
 
 use super::timing::{
     COST_TOLERANCE, EVALUATION_TIMEOUT, MAX_REPLY_TIME_SAMPLE, MAX_UNANSWERED_BYTES,
-    MAX_UNANSWERED_REQUESTS, PRIMARY_MARGIN, REPLY_BYTE_TIME, STALL_TIMEOUT,
+    MAX_UNANSWERED_REQUESTS, PRIMARY_MARGIN, REPLY_BYTE_TIME, REPLY_PROGRESS_TIME, STALL_TIMEOUT,
 };
 
 /// Names one connection of an owner.
@@ -44,6 +44,8 @@ pub struct RequestQueue {
     /// When the owner last made progress on the unanswered requests: a report, a part of a large
     /// message, or a reply while the next one was due.
     pub progress_time: Option<Duration>,
+    /// When that progress ends, if it was a reply.
+    pub progress_end: Option<Duration>,
     /// Until when the answered requests explain a delay.
     work_end: WorkEnd,
     /// Until when the parts of a large reply do.
@@ -172,6 +174,7 @@ impl RequestQueue {
         let is_next_due =
             self.requests.front().is_some_and(|next| now >= next.send_time + reply_time);
         self.progress_time = is_next_due.then_some(now);
+        self.progress_end = is_next_due.then_some(now + REPLY_PROGRESS_TIME);
         let sample = now.saturating_sub(request.base_time).min(MAX_REPLY_TIME_SAMPLE);
         let mean = self.mean_reply_time.map_or(sample, |mean| (mean * 7 + sample) / 8);
         self.mean_reply_time = Some(mean);

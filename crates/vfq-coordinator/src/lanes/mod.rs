@@ -231,6 +231,7 @@ impl LaneMachine {
         let Context { links, delay_budgets, .. } = &mut self.context;
         let Some(queue) = links.get_queue(connection, lane) else { return };
         let mut has_changed = queue.progress_time.replace(now).is_none();
+        has_changed |= queue.progress_end.take().is_some();
         let new_bytes = queue.count_new_bytes(received_bytes);
         if new_bytes > 0 && delay_budgets.charge_bytes(connection.owner, lane, new_bytes) {
             has_changed |= queue.transfer_end <= now;

@@ -21,6 +21,9 @@ pub const MAX_PEER_REPLY_TIME: Duration = Duration::from_secs(2);
 /// An owner is stalled once it has been overdue and without progress for this time. Owners report
 /// progress every 500 ms.
 pub const STALL_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// The time for which a reply counts as progress on the next request. An owner replies to that, or
+/// reports progress on it, within 100 ms.
+pub const REPLY_PROGRESS_TIME: Duration = Duration::from_millis(300);
 /// An owner that makes progress is stalled after this time, unless its work explains it.
 pub const EVALUATION_TIMEOUT: Duration = Duration::from_secs(9);
 /// While an owner makes progress, its work explains this multiple of the estimated evaluation time.

@@ -249,13 +249,16 @@ fn lane_that_is_abandoned_behind_an_upload_is_backlogged_only_after_the_owners_t
 }
 
 #[test]
-fn reply_is_progress_on_the_overdue_requests_behind_it() {
+fn reply_is_progress_on_the_overdue_requests_behind_it_for_300_ms() {
     let (mut simulation, owner) = start_network();
     simulation.owners[owner.index()].reply_ms = 1_200;
     let queries = [(); 2].map(|()| simulation.run_query(500));
-    simulation.run_for(600);
-    let delay = simulation.verify_delivery(&queries[1], 0, 0).delays[&owner];
-    assert_eq!(delay, Evaluating { is_costly: false });
+    for (duration_ms, expected) in
+        [(499, Evaluating { is_costly: false }), (1, Overdue { overdue_ms: 0 })]
+    {
+        simulation.run_for(duration_ms);
+        assert_eq!(simulation.verify_delivery(&queries[1], 0, 0).delays[&owner], expected);
+    }
 }
 
 #[test]
