@@ -192,6 +192,12 @@ impl Context {
         self.wakeups.insert(lane, Duration::ZERO);
     }
 
+    /// Records an outcome or progress of `connection`.
+    pub fn record_activity(&mut self, connection: ConnectionId, now: Duration) {
+        let wake_lane = |lane| _ = self.wakeups.insert(lane, Duration::ZERO);
+        self.links.record_activity(connection, now, wake_lane);
+    }
+
     pub fn take_serial_number(&mut self) -> u64 {
         self.next_serial_number += 1;
         self.next_serial_number

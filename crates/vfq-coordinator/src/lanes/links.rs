@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use vfq_core::ids::OwnerId;
-use vfq_core::round::{Lane, RoundId};
+use vfq_core::round::{Lane, LaneId, RoundId};
 use vfq_protocol::limits::REPLY_PART_BYTES;
 use vfq_protocol::proofs::MissingReason;
 
 use super::timing::{
     COST_TOLERANCE, EVALUATION_TIMEOUT, MAX_REPLY_TIME_SAMPLE, MAX_UNANSWERED_BYTES,
-    MAX_UNANSWERED_REQUESTS, PRIMARY_MARGIN, REPLY_BYTE_TIME, REPLY_PROGRESS_TIME, STALL_TIMEOUT,
+    MAX_UNANSWERED_REQUESTS, PRIMARY_MARGIN, REPLY_BYTE_TIME, REPLY_PROGRESS_TIME, RETRY_MARGIN,
+    STALL_TIMEOUT,
 };
 
 /// Names one connection of an owner.
@@ -31,6 +32,8 @@ pub struct OwnerLinks(Vec<SmallVec<[Connection; 1]>>);
 struct Connection {
     serial_number: u32,
     is_serving: bool,
+    /// When it last had an outcome or progress in any lane.
+    activity_time: Duration,
     queues: [RequestQueue; Lane::ALL.len()],
 }
 
@@ -41,6 +44,8 @@ pub struct RequestQueue {
     size_bytes: usize,
     /// Since when an unanswered request is overdue.
     pub overdue_time: Option<Duration>,
+    /// Whether that request is of the other lane. This holds only while the connection is silent.
+    is_overdue_elsewhere: bool,
     /// When the owner last made progress on the unanswered requests: a report, a part of a large
     /// message, or a reply while the next one was due.
     pub progress_time: Option<Duration>,
@@ -103,8 +108,9 @@ impl OwnerLinks {
         match connections.binary_search_by_key(&serial_number, |other| other.serial_number) {
             Ok(index) => connections[index].is_serving = is_serving,
             Err(index) => {
-                let queues = Default::default();
-                connections.insert(index, Connection { serial_number, is_serving, queues });
+                let (activity_time, queues) = Default::default();
+                let connection = Connection { serial_number, is_serving, activity_time, queues };
+                connections.insert(index, connection);
             }
         }
     }
@@ -126,9 +132,28 @@ impl OwnerLinks {
     }
 
     pub fn get_queue(&mut self, id: ConnectionId, lane: Lane) -> Option<&mut RequestQueue> {
-        let mut connections = self.0.get_mut(id.owner.index())?.iter_mut();
-        let connection = connections.find(|other| other.serial_number == id.serial_number)?;
-        Some(&mut connection.queues[lane.index()])
+        Some(&mut self.find_connection(id)?.queues[lane.index()])
+    }
+
+    /// Records an outcome or progress of the connection in any lane. `wake_lane` is called for each
+    /// request that is then no longer overdue.
+    pub fn record_activity(
+        &mut self,
+        id: ConnectionId,
+        now: Duration,
+        mut wake_lane: impl FnMut(LaneId),
+    ) {
+        let Some(connection) = self.find_connection(id) else { return };
+        connection.activity_time = now;
+        for (lane, queue) in Lane::ALL.into_iter().zip(&mut connection.queues) {
+            if std::mem::take(&mut queue.is_overdue_elsewhere) {
+                queue.overdue_time = None;
+                queue
+                    .requests
+                    .iter()
+                    .for_each(|sent| wake_lane(LaneId { round: sent.round, lane }));
+            }
+        }
     }
 
     /// Returns the newest connection of `owner` that serves and is not stalled, with its queue.
@@ -140,7 +165,8 @@ impl OwnerLinks {
     ) -> Result<(ConnectionId, &mut RequestQueue), MissingReason> {
         let mut reason = MissingReason::Offline;
         for connection in self.0.get_mut(owner.index()).into_iter().flatten().rev() {
-            let Connection { serial_number, is_serving, queues } = connection;
+            connection.share_silence(lane, now);
+            let Connection { serial_number, is_serving, queues, .. } = connection;
             let queue = &mut queues[lane.index()];
             let is_full = queue.requests.len() >= MAX_UNANSWERED_REQUESTS
                 || queue.size_bytes >= MAX_UNANSWERED_BYTES;
@@ -151,6 +177,25 @@ impl OwnerLinks {
             }
         }
         Err(reason)
+    }
+
+    fn find_connection(&mut self, id: ConnectionId) -> Option<&mut Connection> {
+        let mut connections = self.0.get_mut(id.owner.index())?.iter_mut();
+        connections.find(|other| other.serial_number == id.serial_number)
+    }
+}
+
+impl Connection {
+    /// Makes `lane` overdue if the connection has been silent for [`RETRY_MARGIN`] since the other lane
+    /// became so. Otherwise each kind of lane would wait for a stalled owner anew.
+    fn share_silence(&mut self, lane: Lane, now: Duration) {
+        let silent_queues = self.queues.iter().filter(|queue| queue.progress_time.is_none());
+        let overdue_time = (silent_queues.filter_map(|queue| queue.overdue_time))
+            .find(|&time| self.activity_time < time && time + RETRY_MARGIN <= now);
+        let queue = &mut self.queues[lane.index()];
+        if overdue_time.is_some() && queue.overdue_time.is_none() && queue.progress_time.is_none() {
+            (queue.overdue_time, queue.is_overdue_elsewhere) = (overdue_time, true);
+        }
     }
 }
 

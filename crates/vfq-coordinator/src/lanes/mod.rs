@@ -228,6 +228,7 @@ impl LaneMachine {
         lane: Lane,
         received_bytes: usize,
     ) {
+        self.context.record_activity(connection, now);
         let Context { links, delay_budgets, .. } = &mut self.context;
         let Some(queue) = links.get_queue(connection, lane) else { return };
         let mut has_changed = queue.progress_time.replace(now).is_none();
@@ -250,6 +251,7 @@ impl LaneMachine {
         lane: Lane,
         outcome: Result<Bytes, MissingReason>,
     ) {
+        self.context.record_activity(connection, now);
         self.wake_overdue_lanes(connection, lane);
         let Context { links, delay_budgets, .. } = &mut self.context;
         let Some(queue) = links.get_queue(connection, lane) else { return };
