@@ -296,14 +296,20 @@ impl LaneReports {
     /// longer if the lane was slow for everyone, or if a noticeable part of the answer is at stake.
     fn compute_grace_end(&self, since: Instant) -> Instant {
         let wait_per_owner = WAIT_PER_LATE_FRACTION / self.target_count as u32;
-        let wait =
-            (wait_per_owner * self.late_count as u32).min(wait_per_owner.max(MAX_SHARED_LATE_WAIT));
+        let compute_wait = |late_count: usize| {
+            (wait_per_owner * late_count as u32).min(wait_per_owner.max(MAX_SHARED_LATE_WAIT))
+        };
+        let wait = compute_wait(self.late_count - self.recovered_count);
         let lane_time = self.median_time.map_or(Duration::ZERO, |median| median - self.start);
         let end = since + self.grace_period.max(lane_time / 4).max(wait);
         // Late results suggest that a shared outage is ending, unless this one began well before it.
-        let margin = wait.max(MAX_SHARED_LATE_WAIT) / 2;
-        let is_shared = self.recovered_since.is_some_and(|time| time <= since + margin);
-        self.last_late_result.filter(|_| is_shared).map_or(end, |time| end.max(time + wait))
+        // The remaining owners then get as long again as that outage has lasted.
+        let max_wait = compute_wait(self.late_count);
+        let margin = max_wait.max(MAX_SHARED_LATE_WAIT) / 2;
+        let outage = self.recovered_since.zip(self.last_late_result);
+        outage
+            .filter(|&(start, _)| start <= since + margin)
+            .map_or(end, |(start, time)| end.max(time + (time - start).clamp(wait, max_wait)))
     }
 
     fn get_progress_deadline(&self) -> Instant {

@@ -57,8 +57,9 @@ pub(super) struct LaneReports {
     last_late_result: Option<Instant>,
     /// Since when the earliest of those owners had been late.
     recovered_since: Option<Instant>,
-    /// The number of owners that have been listed as late.
+    /// The number of owners that have been listed as late, and of those with a counted result.
     late_count: usize,
+    recovered_count: usize,
     /// Whether an entry has had an unusable or repeated result, or an owner has deferred one.
     has_bad_result: bool,
 }
@@ -140,6 +141,7 @@ impl LaneReports {
             last_late_result: None,
             recovered_since: None,
             late_count: 0,
+            recovered_count: 0,
             has_bad_result: false,
         }
     }
@@ -173,6 +175,7 @@ impl LaneReports {
         if let Some(since) = target.late_since {
             self.recovered_since = Some(self.recovered_since.map_or(since, |time| time.min(since)));
             self.last_late_result = Some(now);
+            self.recovered_count += 1;
         }
         if !std::mem::replace(&mut self.coordinators[coordinator].has_delivered, true) {
             let primaries = self.coordinators.iter().filter(|other| other.is_primary);
