@@ -40,9 +40,7 @@ every load's record. `reset_keeps_the_rules_of_the_remaining_loads` tests it.
 
 The steward's reset is the acceptance of lost *appended* rows, which `status` has named. Lost deletions also need `accept-backup`.
 
-An owner whose directory is empty at the reset is therefore active from its first load, like a new owner. Nothing tells it which file is
-the last: the same steps also take back a wrong file, or replace lost files with a smaller export, and there exit code 0 must mean that the rows
-are queryable. An operator who has all files needs no reset, and the owner is then excluded until the last one.
+An owner whose directory is empty at the reset is [not active until it has reloaded](bugs/reset-of-an-empty-owner.md).
 
 ## Cost
 

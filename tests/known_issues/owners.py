@@ -1,30 +1,11 @@
 """Open bugs of an owner's loads, recovery and threads."""
 
 import os
-import shutil
 from contextlib import suppress
 from pathlib import Path
 
 from . import declare_issue
-from .network import describe_result, generate_claims, poll_until
-
-
-@declare_issue(r"rows \[\[100\]\]")
-def known_issue_owner_reset_with_an_empty_directory_waits_for_all_loads(network, is_control):
-    """A reset accepts the loss of all rows, so the first repeated load is the whole data set."""
-    network.create()
-    loads = [generate_claims(100, seed) for seed in range(2)]
-    for rows in loads:
-        network.ingest_rows("o0", rows)
-    network.stop_processes("o0")
-    shutil.rmtree(network.directory / "o0/data")
-    if not is_control:
-        network.run_as("steward", "owner", "reset", 0)
-    network.start_servers("o0")
-    network.run_as("o0", "ready", f"--timeout={5 if is_control else 120}", check=False)
-    network.ingest_rows("o0", loads[0], check=False)
-    rows = network.count_rows(10 if is_control else 120)
-    return rows is None, f"rows {rows} after the first of two loads"
+from .network import describe_result, poll_until
 
 
 @declare_issue(r"exit code 2: .*patient_id=004417")

@@ -18,6 +18,9 @@ pub const VIEW_SLOT_COUNT: usize = 21;
 pub const MAX_SEGMENT_COUNT: usize = 4_096;
 /// The largest [`OwnerRoot::load_history`].
 pub const MAX_LOAD_HISTORY_BYTES: usize = 1_024;
+/// Ends the [`OwnerRoot::load_history`] of a root that [`OwnerRoot::is_reloading`]. No other history
+/// ends in it, because the last field is a varint.
+pub const RELOAD_MARKER: u8 = 0xff;
 
 /// One version of an owner's data. Answers name it by [`Signable::compute_digest`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,7 +45,7 @@ pub struct OwnerRoot {
     pub counters: RowCounters,
     /// The size of each retraction segment. Like the sizes of row segments, only the owner reads it.
     pub retraction_segment_row_counts: Arc<[u32]>,
-    /// Covers the loads that changed no row. Only the owner reads it. Empty before format version 4.
+    /// Covers the loads that changed no row. Others read only [`RELOAD_MARKER`]. Empty before format version 4.
     pub load_history: Arc<[u8]>,
     /// Present exactly in the roots of format versions 1 to 3.
     #[serde(skip_serializing_if = "Option::is_none", default)]
@@ -86,6 +89,11 @@ impl OwnerRoot {
     /// Returns the number of rows ever appended, which is the size of the row log.
     pub fn count_appended_rows(&self) -> u64 {
         self.row_count.saturating_add(self.counters.retracted_count)
+    }
+
+    /// Returns whether the owner declares that it has yet to repeat loads that preceded its reset.
+    pub fn is_reloading(&self) -> bool {
+        self.load_history.last() == Some(&RELOAD_MARKER)
     }
 
     /// Returns the earliest format version that has the encoding of this root.

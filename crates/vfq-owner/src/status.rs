@@ -54,7 +54,7 @@ pub struct Status {
     pub last_error: Option<String>,
     /// Set while the next version cannot be stored, or the registry rejects it.
     pub publication_error: Option<String>,
-    /// Set while the next version waits for the registry or the steward.
+    /// Set while the next version waits for the registry or the steward, or answers wait for a reload.
     pub wait_reason: Option<WaitReason>,
     /// The state of the owner's certificates.
     pub certification: CertificationStatus,
@@ -96,7 +96,7 @@ pub struct PinStatus {
     pub error: Option<String>,
 }
 
-/// What an owner waits for before it publishes its next version.
+/// What an owner waits for before it publishes its next version, or before answers include it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "the messages describe the variants and their fields")]
@@ -129,6 +129,12 @@ pub enum WaitReason {
          published after it"
     )]
     FirstCompaction,
+    #[error(
+        "answers exclude this owner until it has repeated the loads from before its reset; it had \
+         {previous_row_count} rows, and has {row_count}. Load the remaining files in their original \
+         order, or run vfq owner accept-backup to give them up"
+    )]
+    Reload { row_count: u64, previous_row_count: u64 },
 }
 
 /// The files of a watched directory that are not loaded.

@@ -69,10 +69,12 @@ impl Replica {
         {
             root_state = RootState::Incomplete { is_reset: false, row_count, row_log_root };
         }
+        let format_version = self.catalog().format_version();
         if let Some(row_count) = find_voided_row_count(record)
             && root_state == RootState::Usable
-            && self.catalog().format_version() >= FormatVersion::V4
-            && (root.attribute_count as usize) < record.attributes.len()
+            && format_version >= FormatVersion::V4
+            && ((root.attribute_count as usize) < record.attributes.len()
+                || format_version >= FormatVersion::V5 && root.is_reloading())
         {
             root_state = RootState::Restoring { is_reset: false, row_count };
         }
@@ -200,7 +202,7 @@ impl Replica {
     }
 }
 
-/// Returns the `row_count` that a reset has voided, until a root has every attribute again.
+/// Returns the `row_count` that a reset has voided, until a root has every attribute and load again.
 fn find_voided_row_count(record: &OwnerRecord) -> Option<u64> {
     match record.root_state {
         RootState::Reset => Some(record.latest_summary()?.row_count),

@@ -34,7 +34,7 @@ pub use engine::{
 pub use error::{RowLoss, StoreError};
 pub use format::patient_spelling::PatientSpelling;
 pub use load::{ContentHasher, LoadId, StoredLoad};
-pub use load_history::{LoadDigest, LoadHistory};
+pub use load_history::{LoadDigest, LoadHistory, Reload};
 pub use outcome::{
     DateChange, DiscardedLoads, LoadOutcome, LoadSummary, Plan, UndoOutcome, Violation,
 };

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use vfq_core::encoding::{decode, encode};
 use vfq_core::hash::Hash;
-use vfq_core::root::OwnerRoot;
+use vfq_core::root::{OwnerRoot, RELOAD_MARKER};
 
 use crate::format::{KeyStorage, LoadKind};
 use crate::load_list::LoadEntry;
@@ -49,6 +49,19 @@ struct Extension {
     empty_list_count: u32,
     /// See [`LoadHistory::get_erased_list_end`].
     erased_list_end: u64,
+    /// See [`StoredRows::hash_boundary_inputs`].
+    boundary_digest: Option<u64>,
+    /// With it, [`RELOAD_MARKER`] follows the extension.
+    reload: Option<Reload>,
+}
+
+/// The loads that an owner has to repeat, because its directory was empty at a reset.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reload {
+    /// The end of the loads that were confirmed before the reset.
+    pub end: Position,
+    /// Their [`StoredRows::hash_boundary_inputs`]. Roots of format 4 have none.
+    boundary_digest: Option<u64>,
 }
 
 /// Identifies the content of the loads up to a position.
@@ -70,6 +83,7 @@ impl LoadHistory {
     /// `legacy_change_count` is that of the previous root, which can have had more loads.
     pub fn new(
         rows: &StoredRows,
+        hasher: &RowHasher,
         legacy_change_count: u64,
         loads: LoadDigest,
         attribute_count: u32,
@@ -99,14 +113,27 @@ impl LoadHistory {
                     .map_or(0, |index| rows.count_empty_lists(index)),
                 erased_list_end: legacy_change_count
                     .map_or(0, |index| rows.find_erased_list_end(index)),
+                boundary_digest: rows.hash_boundary_inputs(hasher, end),
+                reload: None,
             },
         }
     }
 
+    /// Returns the history of a root that still awaits `reload`, if there is one.
+    pub fn with_reload(mut self, reload: Option<Reload>) -> Self {
+        self.extension.reload = reload;
+        self
+    }
+
+    /// Returns the loads that `root` still awaits.
+    pub fn get_reload(root: &OwnerRoot) -> Option<Reload> {
+        Self::from_root(root).extension.reload
+    }
+
     /// Decodes the history of `root`. That of an earlier format is empty.
     pub fn from_root(root: &OwnerRoot) -> Self {
-        let (history, bytes): (Self, _) =
-            postcard::take_from_bytes(&root.load_history).unwrap_or_default();
+        let bytes = root.load_history.strip_suffix(&[RELOAD_MARKER]).unwrap_or(&root.load_history);
+        let (history, bytes): (Self, _) = postcard::take_from_bytes(bytes).unwrap_or_default();
         Self { extension: decode(bytes).unwrap_or_default(), ..history }
     }
 
@@ -133,6 +160,9 @@ impl LoadHistory {
         match self.extension == Extension::default() {
             true if *self == Self::default() => [].into(),
             true => encode(self).into(),
+            false if self.extension.reload.is_some() => {
+                encode(&(self, &self.extension, RELOAD_MARKER)).into()
+            }
             false => encode(&(self, &self.extension)).into(),
         }
     }
@@ -152,6 +182,23 @@ impl LoadHistory {
     /// Returns whether the root omits confirmed loads, and identifies them.
     pub fn has_target(&self) -> bool {
         self.extension.target.is_some()
+    }
+}
+
+impl Reload {
+    /// Returns the confirmed loads of the `voided` root, unless they leave no live row.
+    pub fn from_voided_root(voided: &OwnerRoot) -> Option<Self> {
+        let end = LoadDigest::from_root(voided).position;
+        let boundary_digest = LoadHistory::from_root(voided).extension.boundary_digest;
+        (end.count_live_rows() > 0).then_some(Self { end, boundary_digest })
+    }
+
+    /// Returns whether the loads up to `position` make as many changes as the awaited ones, or
+    /// start and end with the same inputs. The operator has then omitted only loads between those.
+    pub fn is_complete(self, rows: &StoredRows, hasher: &RowHasher, position: Position) -> bool {
+        position.covers(self.end)
+            || self.boundary_digest.is_some()
+                && self.boundary_digest == rows.hash_boundary_inputs(hasher, position)
     }
 }
 
@@ -225,6 +272,18 @@ pub(crate) fn hash_retractions<'a>(
 }
 
 impl StoredRows {
+    /// Returns a keyed hash of the inputs of the first and the last load up to `end`, if both have one.
+    fn hash_boundary_inputs(&self, hasher: &RowHasher, end: Position) -> Option<u64> {
+        let loads = self.loads.get_chain().iter();
+        let loads = loads.filter(|load| !load.is_empty() && end.covers(load.end));
+        let [first, last] = [loads.clone().next(), loads.clone().next_back()].map(|load| {
+            let load = load?;
+            Some((&load.header.source, load.get_declaration()?.input))
+        });
+        let hash = hasher.hash_secretly("vfq/boundary-inputs/v1", &(first?, last?));
+        Some(u64::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes")))
+    }
+
     /// Returns the end of the last list before `change_count` whose patients are erased, or 0.
     pub(crate) fn find_erased_list_end(&self, change_count: u64) -> u64 {
         let list = self.loads.iter().rfind(|load| {
@@ -288,6 +347,8 @@ mod tests {
                 legacy_change_count: Some(3 * MAX_ROW_COUNT),
                 empty_list_count: u32::MAX,
                 erased_list_end: 3 * MAX_ROW_COUNT,
+                boundary_digest: Some(u64::MAX),
+                reload: Some(Reload { end: position, boundary_digest: Some(u64::MAX) }),
             },
         };
         assert!(history.to_bytes().len() <= MAX_LOAD_HISTORY_BYTES);

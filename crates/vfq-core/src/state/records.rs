@@ -100,6 +100,7 @@ pub enum RootState {
     },
     /// No root since a reset has every announced attribute. Until one does, the owner's roots repeat
     /// its past states, which fix each attribute's first row and can hold rows that it has deleted.
+    /// From format version 5 on, the state also lasts while the root [`OwnerRoot::is_reloading`].
     Restoring {
         /// Whether the steward has reset the owner again since the root.
         is_reset: bool,

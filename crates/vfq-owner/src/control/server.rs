@@ -195,8 +195,21 @@ async fn handle_request(
             change_store(context, move |store| store.discard_replacements(first_row)).await?,
         ),
         Request::AcceptBackup => {
-            change_store(context, RowStore::accept_backup).await?;
-            let is_accepted = |progress: &Progress| progress.row_loss != Some(RowLoss::Outdated);
+            let is_reloading = |progress: &Progress| {
+                progress.publication.as_ref().is_some_and(|known| known.root().is_reloading())
+            };
+            let progress = context.progress.subscribe();
+            let accept_rows = move |store: &mut RowStore| {
+                if !is_reloading(&progress.borrow()) {
+                    return store.accept_backup();
+                }
+                store.accept_incomplete_reload();
+                Ok(())
+            };
+            change_store(context, accept_rows).await?;
+            let is_accepted = |progress: &Progress| {
+                progress.row_loss != Some(RowLoss::Outdated) && !is_reloading(progress)
+            };
             encode_success(
                 context.wait_for_progress(|progress| is_accepted(progress).then_some(())).await?,
             )

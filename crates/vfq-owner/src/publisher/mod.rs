@@ -103,7 +103,7 @@ impl Publisher {
         let pending_sync_time = self.sync_time.take().filter(|&time| time > Instant::now());
         self.check_announcements(record);
         self.check_head(record);
-        let Some(rows) = self.reconcile_rows(state).await? else {
+        let Some((rows, reload)) = self.reconcile_rows(state).await? else {
             self.discard_head();
             return Ok(None);
         };
@@ -142,13 +142,19 @@ impl Publisher {
         }
         let (max_row_count, attribute_count) = pending.find_limits();
         let (position, mut wait_reason) = select_position(&rows, max_row_count, &self.base, state);
-        let mut content = Content { position, attribute_count };
+        let hasher = &self.context.identity.row_hasher;
+        let reload = reload.filter(|reload| !reload.is_complete(&rows, hasher, position));
+        let mut content = Content { position, attribute_count, reload };
         if let Some(root) = &self.base.root
             && self.rewrites.delays_rows(root, position.appended_count)
         {
             (content, wait_reason) = (Content::from_root(root), Some(WaitReason::FirstCompaction));
         }
-        self.context.set_wait_reason(wait_reason);
+        let reload_reason = content.reload.map(|reload| WaitReason::Reload {
+            row_count: content.position.count_live_rows(),
+            previous_row_count: reload.end.count_live_rows(),
+        });
+        self.context.set_wait_reason(wait_reason.or(reload_reason));
         self.sync_time = match wait_reason {
             Some(WaitReason::RetractionRate { delay_ms }) => {
                 // `delay_ms` counts from the state's clock, so a later step must not restart it.

@@ -10,7 +10,7 @@ use vfq_row_proof::{
     Change, Layout, ListKind, Lists, MAX_SEGMENT_ROW_COUNT, MIN_SORTED_ROW_COUNT, ProveError,
     Transition, build_transition,
 };
-use vfq_store::{LoadHistory, Position};
+use vfq_store::{LoadHistory, Position, Reload};
 
 use crate::clock::read_wall_clock_ms;
 use crate::commitment::{Commitment, get_position};
@@ -26,6 +26,8 @@ use crate::version::Version;
 pub struct Content {
     pub position: Position,
     pub attribute_count: u32,
+    /// While there is one, the registry keeps the owner out of answers.
+    pub reload: Option<Reload>,
 }
 
 /// The logged root, and what its successor must continue from.
@@ -38,7 +40,8 @@ pub struct Base {
 
 impl Content {
     pub fn from_root(root: &OwnerRoot) -> Self {
-        Self { position: get_position(root), attribute_count: root.attribute_count }
+        let reload = LoadHistory::get_reload(root);
+        Self { position: get_position(root), attribute_count: root.attribute_count, reload }
     }
 }
 
@@ -78,7 +81,7 @@ pub fn create_version(
     base: &Base,
     previous: Option<&Version>,
     change: Option<&Change>,
-    Content { position, attribute_count }: Content,
+    Content { position, attribute_count, reload }: Content,
 ) -> Result<(VersionRecord, Arc<Version>), OwnerError> {
     let next_root = &base.next_root;
     let read_row_log = |rows| context.access_rows(|store| store.read_row_log(rows));
@@ -111,6 +114,7 @@ pub fn create_version(
             .map_or(store.get_legacy_change_count(), LoadHistory::get_legacy_change_count);
         Ok::<_, OwnerError>(LoadHistory::new(
             &rows,
+            &context.identity.row_hasher,
             legacy_change_count,
             loads,
             attribute_count,
@@ -131,7 +135,7 @@ pub fn create_version(
         }),
         counters,
         retraction_segment_row_counts: row_counts.retractions,
-        load_history: load_history.to_bytes(),
+        load_history: load_history.with_reload(reload).to_bytes(),
         legacy_views: None,
     };
     let (key, reset_count) = (&context.identity.key, state.record().reset_count);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use vfq_core::keys::Signable;
 use vfq_core::root::OwnerRoot;
 use vfq_core::state::{OwnerRecord, RootState};
-use vfq_store::{LoadDigest, LoadHistory, LoggedResets, RowStore, StoredRows, VoidedRoot};
+use vfq_store::{LoadDigest, LoadHistory, LoggedResets, Reload, RowStore, StoredRows, VoidedRoot};
 use vfq_verify::VerifiedOwnerState;
 
 use super::Publisher;
@@ -21,11 +21,12 @@ use crate::workers::Queue;
 const TAKEOVER_DELAY: Duration = Duration::from_secs(5);
 
 impl Publisher {
-    /// Returns the stored rows, or `None` if the owner can neither publish nor answer.
+    /// Returns the stored rows and the loads that a reset awaits, or `None` if the owner can neither
+    /// publish nor answer.
     pub(super) async fn reconcile_rows(
         &mut self,
         state: &VerifiedOwnerState,
-    ) -> Result<Option<StoredRows>, OwnerError> {
+    ) -> Result<Option<(StoredRows, Option<Reload>)>, OwnerError> {
         let record = state.record();
         if let RootState::Incomplete { .. } = record.root_state {
             self.context.set_wait_reason(Some(WaitReason::LostRoot));
@@ -49,6 +50,8 @@ impl Publisher {
         };
         // A head is the logged root or its successor, and has the stored retractions.
         let has_head = self.head.is_some();
+        let is_voided = root.is_none();
+        let last_root = root.or(record.root.as_ref().map(|root| &root.body)).cloned();
         let reconcile = move |store: &mut RowStore| {
             if !store.reconcile_resets(&resets)? {
                 return Ok(None);
@@ -57,10 +60,11 @@ impl Publisher {
             if has_head {
                 store.confirm_retractions()?;
             }
+            let reload = last_root.and_then(|root| store.find_reload(&root, is_voided));
             Ok(store
                 .loss()
                 .is_none()
-                .then(|| (store.create_snapshot(), store.get_confirmed_position())))
+                .then(|| ((store.create_snapshot(), reload), store.get_confirmed_position())))
         };
         let job = self.context.run_job(Queue::Disk, move |context| context.access_rows(reconcile));
         let (rows, confirmed_position) = job.await?.unzip();

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use vfq_core::root::OwnerRoot;
 use vfq_files::FileError;
 
 use super::{RowStore, SchemaVersion};
 use crate::error::{RowLoss, StoreError};
 use crate::format::RowRecord;
-use crate::load_history::{LoadDigest, hash_retractions};
+use crate::load_history::{LoadDigest, LoadHistory, Reload, hash_retractions};
 use crate::load_list::LoadEntry;
 use crate::outcome::DiscardedLoads;
 use crate::position::Position;
@@ -51,6 +52,10 @@ pub(super) struct Reconciliation {
     passed_reset_count: Option<u32>,
     /// The `reset_count` for which the operator has accepted outdated rows.
     accepted_reset_count: Option<u32>,
+    /// The `reset_count` for which the operator has accepted an incomplete [`Reload`].
+    accepted_reload_reset_count: Option<u32>,
+    /// Whether the file had loads other than replacements when it adopted the last reset.
+    had_loads_at_reset: bool,
     /// Whether the file predates a reset, and has not yet matched the root that followed it.
     is_unverified_backup: bool,
     /// The last argument of [`RowStore::reconcile`].
@@ -116,6 +121,11 @@ impl RowStore {
         self.log.passed_reset_count = Some(reset_count);
         self.log.is_unverified_backup = predates_reset && resets.logged.is_some();
         let adopts_reset = resets.logged.is_none() && stored_count.unwrap_or(0) < reset_count;
+        if adopts_reset {
+            let has_loads =
+                self.list_recorded_loads().any(|load| !load.is_empty() && !load.is_replacement);
+            self.log.had_loads_at_reset = has_loads;
+        }
         if let Some(VoidedRoot { legacy_change_count: change_count, .. }) = self.find_voided_root()
             && adopts_reset
             && change_count != self.index.legacy_change_count
@@ -149,6 +159,20 @@ impl RowStore {
         }
         self.log.accepted_reset_count = self.log.resets.map(|resets| resets.reset_count);
         Ok(())
+    }
+
+    /// Returns the loads that the successor of `root` awaits, unless it has them. `is_voided` says
+    /// whether a reset has voided `root`.
+    pub fn find_reload(&self, root: &OwnerRoot, is_voided: bool) -> Option<Reload> {
+        let was_empty = !self.log.had_loads_at_reset && self.get_position() == Position::default();
+        let reload = LoadHistory::get_reload(root)
+            .or_else(|| Reload::from_voided_root(root).filter(|_| is_voided && was_empty));
+        reload.filter(|_| self.log.accepted_reload_reset_count != self.log.passed_reset_count)
+    }
+
+    /// Ends the result of [`Self::find_reload`], and so gives up the loads that were not repeated.
+    pub fn accept_incomplete_reload(&mut self) {
+        self.log.accepted_reload_reset_count = self.log.passed_reset_count;
     }
 
     /// Returns the damaged loads whose last record is intact, and then the intact loads.

@@ -1,6 +1,7 @@
 //! What `owner ingest` and `owner loads` report stays true after damage, resets and failed writes.
 
 use std::fs;
+use std::ops::Range;
 
 use crate::harness::{run_vfq, wait_until};
 use crate::owner::Clinic;
@@ -117,6 +118,58 @@ fn reset_publishes_a_backup_from_before_an_opt_out_only_if_it_is_accepted() {
     delete_claim().assert_failure(5, "accept-backup");
     clinic.run_command("accept-backup").assert_success();
     assert!(delete_claim().assert_success().stdout.ends_with("with 9 rows\n"));
+}
+
+/// Loads each of `files`, and resets the owner with an empty directory.
+fn reset_with_empty_directory(files: &[Range<u32>]) -> Clinic {
+    let clinic = Clinic::start();
+    for claim_ids in files {
+        ingest_claims(&clinic, claim_ids.clone());
+    }
+    clinic.kill_process();
+    clinic.delete_data();
+    reset_owner(&clinic);
+    clinic
+}
+
+/// Returns the status that the registry gives the owner.
+fn get_registry_status(clinic: &Clinic) -> String {
+    let output =
+        run_vfq(["owners", "--format=csv", "--config", &clinic.0.get_path("analyst.toml")]);
+    let line = output.assert_success().stdout.lines().last().unwrap().to_owned();
+    line.rsplit(',').nth(3).unwrap().to_owned()
+}
+
+#[test]
+fn owner_reset_with_an_empty_directory_waits_for_all_loads() {
+    let files = [0..10, 10..30, 30..60];
+    // The second order starts with the last file, and the third takes back the middle one.
+    for indexes in [&[0, 1, 2][..], &[2, 1, 0], &[0, 2]] {
+        let clinic = reset_with_empty_directory(&files);
+        let (last_index, earlier_indexes) = indexes.split_last().unwrap();
+        // Each command starts its own owner, so the reload survives restarts.
+        for &index in earlier_indexes {
+            let output =
+                clinic.ingest_text("--id-column claim_id", &format_claims(files[index].clone()));
+            assert!(output.assert_success().stderr.contains("it had 60 rows"), "{}", output.stderr);
+            assert_eq!(get_registry_status(&clinic), "no_root", "{indexes:?}");
+        }
+        ingest_claims(&clinic, files[*last_index].clone());
+        assert_eq!(get_registry_status(&clinic), "active", "{indexes:?}");
+    }
+}
+
+#[test]
+fn incomplete_reload_is_published_only_if_it_is_accepted() {
+    let clinic = reset_with_empty_directory(&[0..10, 10..30]);
+    ingest_claims(&clinic, 0..10);
+    reset_owner(&clinic);
+    ingest_claims(&clinic, 40..45);
+    assert_eq!(get_registry_status(&clinic), "no_root");
+    clinic.run_command("accept-backup").assert_success();
+    clinic.start_process();
+    let sql = "SELECT COUNT(*) FROM records WHERE owner_id = 1";
+    assert_eq!(clinic.0.query_rows(sql), serde_json::json!([[15]]));
 }
 
 #[test]
@@ -281,10 +334,10 @@ fn owner_replaces_committed_rows_without_a_retraction_only_after_a_reset() {
 
     clinic.delete_data();
     reset_owner(&clinic);
-    clinic.start_process();
     for ages in [0..10, 10..20] {
         ingest_ages(ages).assert_success();
     }
+    clinic.start_process();
     let sql = "SELECT COUNT(*), SUM(age) FROM records WHERE owner_id = 1";
     assert_eq!(clinic.0.query_rows(sql), serde_json::json!([[20, 190]]));
     clinic.run_command("audit").assert_success();

@@ -42,7 +42,7 @@ pub enum OwnerCommand {
     Clear(loads::ClearArguments),
     /// Move loads without a key, such as those of earlier releases, to a source
     Assign(loads::AssignArguments),
-    /// After a reset, publish restored rows although they predate a reset or retractions
+    /// After a reset, publish restored rows although they predate a reset or retractions, or end an incomplete reload
     AcceptBackup(PublishArguments),
     /// While committed rows are missing, remove a wrong load and the replacements after it
     Discard(loads::DiscardArguments),

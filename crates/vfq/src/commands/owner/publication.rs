@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
-use vfq_owner::{ControlClient, OwnerError, Publication, WaitReason};
+use vfq_owner::{ControlClient, OwnerError, Publication, Status, WaitReason};
 use vfq_store::StoredLoad;
 
 use super::classify_error;
@@ -44,6 +44,11 @@ pub async fn report_publication(
     };
     let error = match wait_for_publication(client, stored, report_delay).await {
         Ok(publication) => {
+            if publication.root().is_reloading()
+                && let Ok(Status { wait_reason: Some(reason), .. }) = client.get_status().await
+            {
+                print_diagnostic(format_args!("note: {reason}"));
+            }
             let result =
                 writeln!(io::stdout(), "{summary}; {}", describe_publication(&publication));
             return result.map_err(|error| {
