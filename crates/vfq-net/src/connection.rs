@@ -14,6 +14,7 @@ use tokio_rustls::{TlsConnector, TlsStream};
 use vfq_core::keys::{PublicKey, SecretKey};
 
 use crate::frame::{FrameReader, FrameWriter};
+use crate::memory::MemoryLedger;
 #[cfg(feature = "simulation")]
 use crate::shape::LinkShape;
 use crate::socket::{Socket, open_stream};
@@ -62,6 +63,8 @@ pub enum ConnectError {
 pub struct Connection {
     pub(crate) stream: Box<TlsStream<Socket>>,
     pub(crate) peer_key: PublicKey,
+    /// Shared by the connections of one listener.
+    pub(crate) memory: MemoryLedger,
 }
 
 impl Connection {
@@ -132,7 +135,8 @@ async fn run_handshake(
     let code = stream.read_u8().await?;
     if code == ADMITTED {
         let peer_key = get_peer_key(stream.get_ref().1)?;
-        return Ok(Connection { stream: Box::new(stream.into()), peer_key });
+        let memory = MemoryLedger::default();
+        return Ok(Connection { stream: Box::new(stream.into()), peer_key, memory });
     }
     let refusals = [Refusal::NotEnrolled, Refusal::NotReady, Refusal::TooManyConnections];
     Err(match refusals.into_iter().find(|&refusal| refusal as u8 == code) {

@@ -43,6 +43,14 @@ pub enum FrameError {
     /// The peer sent a message that the protocol does not allow at this point.
     #[error("protocol violation: {0}")]
     ProtocolViolation(&'static str),
+    /// The server holds too much memory for the peer's key.
+    #[error("the key holds {key_bytes} of the server's {total_bytes} bytes of buffers")]
+    MemoryLimit {
+        /// The memory of the key's connections.
+        key_bytes: usize,
+        /// The memory of all connections.
+        total_bytes: usize,
+    },
     /// The peer sent nothing within the timeout.
     #[error("the peer does not respond")]
     Unresponsive,
@@ -116,6 +124,11 @@ impl FrameReader {
     /// Returns whether any part of a frame's body has arrived since the previous call.
     pub fn take_progress(&mut self) -> bool {
         std::mem::take(&mut self.has_progress)
+    }
+
+    /// Returns the size of the incomplete frame.
+    pub(crate) fn count_buffered_bytes(&self) -> usize {
+        self.body.len()
     }
 
     /// Returns whether a frame has begun to arrive and is not complete.

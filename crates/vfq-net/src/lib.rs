@@ -10,6 +10,7 @@ pub mod frame;
 pub mod hedge;
 mod link;
 mod listener;
+mod memory;
 mod registry_client;
 mod request_parts;
 mod server;

@@ -15,6 +15,7 @@ use tokio_rustls::TlsAcceptor;
 use vfq_core::keys::{PublicKey, SecretKey};
 
 use crate::connection::{ADMITTED, ConnectError, Connection, Refusal};
+use crate::memory::MemoryLedger;
 use crate::socket::Socket;
 use crate::tls::{build_server_config, get_peer_key};
 use vfq_protocol::limits::{
@@ -31,6 +32,7 @@ pub struct Listener<T> {
     socket: TcpListener,
     acceptor: TlsAcceptor,
     authorize: Arc<Authorizer<T>>,
+    memory: MemoryLedger,
     handshakes: JoinSet<Result<(Connection, T), ConnectError>>,
     /// The start time of each task in `handshakes`, oldest first.
     start_times: VecDeque<(Instant, AbortHandle)>,
@@ -61,6 +63,7 @@ impl<T: Send + 'static> Listener<T> {
             socket: TcpListener::from_std(socket)?,
             acceptor: build_server_config(key).into(),
             authorize: Arc::new(authorize),
+            memory: MemoryLedger::default(),
             handshakes: JoinSet::new(),
             start_times: VecDeque::new(),
         })
@@ -104,7 +107,12 @@ impl<T: Send + 'static> Listener<T> {
     }
 
     fn start_handshake(&mut self, stream: TcpStream) {
-        let handshake = run_handshake(stream, self.acceptor.clone(), self.authorize.clone());
+        let handshake = run_handshake(
+            stream,
+            self.acceptor.clone(),
+            self.authorize.clone(),
+            self.memory.clone(),
+        );
         let task = self
             .handshakes
             .spawn(async { timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from)? });
@@ -116,6 +124,7 @@ async fn run_handshake<T>(
     stream: TcpStream,
     acceptor: TlsAcceptor,
     authorize: Arc<Authorizer<T>>,
+    memory: MemoryLedger,
 ) -> Result<(Connection, T), ConnectError> {
     let mut stream = acceptor.accept(Socket::new(stream)?).await?;
     let peer_key = get_peer_key(stream.get_ref().1)?;
@@ -123,5 +132,5 @@ async fn run_handshake<T>(
     let code = decision.as_ref().map_or_else(|&refusal| refusal as u8, |_| ADMITTED);
     stream.write_u8(code).await?;
     stream.flush().await?;
-    Ok((Connection { stream: Box::new(stream.into()), peer_key }, decision?))
+    Ok((Connection { stream: Box::new(stream.into()), peer_key, memory }, decision?))
 }

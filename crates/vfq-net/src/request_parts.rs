@@ -144,11 +144,15 @@ impl RequestAssembler {
         }
         self.0.push_back(IncompleteRequest { transfer_id, bytes, extended_at: Instant::now() });
         while self.0.len() > MAX_INCOMPLETE_REQUESTS
-            || self.0.iter().map(|other| other.bytes.len()).sum::<usize>() > MAX_BUFFERED_BYTES
+            || self.count_buffered_bytes() > MAX_BUFFERED_BYTES
         {
             self.0.pop_front();
         }
         Ok(None)
+    }
+
+    pub(crate) fn count_buffered_bytes(&self) -> usize {
+        self.0.iter().map(|request| request.bytes.len()).sum()
     }
 
     /// Drops the requests that their sender has abandoned.

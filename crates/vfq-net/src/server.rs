@@ -111,10 +111,12 @@ async fn run_connection<S: Service>(
     mut service: S,
 ) -> Result<std::convert::Infallible, FrameError> {
     const WORK: &str = "a request";
+    let mut memory = connection.memory.create_charge(connection.peer_key);
     let (mut reader, mut writer) = connection.into_split();
     let (frame_sender, mut frames) = mpsc::unbounded_channel();
     let mut queue = SendQueue::default();
-    let mut open_requests = FxHashMap::<RequestId, (AbortHandle, Responder)>::default();
+    let mut open_requests = FxHashMap::<RequestId, (AbortHandle, Responder, usize)>::default();
+    let mut open_request_bytes = 0;
     let mut assembler = RequestAssembler::default();
     let mut results = FuturesUnordered::new();
     let mut idle_timer = std::pin::pin!(sleep(SERVER_IDLE_TIMEOUT));
@@ -124,13 +126,17 @@ async fn run_connection<S: Service>(
         if !writer.needs_flush() {
             queue.fill_writer(&mut writer);
         }
+        let incomplete_bytes = reader.count_buffered_bytes() + assembler.count_buffered_bytes();
+        let unsent_bytes = queue.size_bytes + writer.queued_bytes();
+        memory.set_size(incomplete_bytes + open_request_bytes + unsent_bytes)?;
         tokio::select! {
             biased;
             result = writer.flush(), if writer.needs_flush() => result?,
             Some(result) = results.next() => {
                 if let Ok((id, result)) = result
-                    && let Some((_, responder)) = open_requests.remove(&id)
+                    && let Some((_, responder, size_bytes)) = open_requests.remove(&id)
                 {
+                    open_request_bytes -= size_bytes;
                     responder.send_message(&ServerMessage::Final(id, result));
                 }
             }
@@ -169,6 +175,7 @@ async fn run_connection<S: Service>(
                         queue.push(QueuedFrame::new(&refusal, Arc::default()))?;
                     }
                     ClientMessage::Request(id, request) => {
+                        let buffered_bytes = assembler.count_buffered_bytes();
                         let request = match assembler.complete_request(request) {
                             Ok(Some(request)) => request,
                             result => {
@@ -184,11 +191,14 @@ async fn run_connection<S: Service>(
                         let future = async move { catch_future_panic(WORK, future?).await };
                         let (future, abort_handle) =
                             abortable(future.map(move |result| (id, result.unwrap_or_else(report_panic))));
-                        open_requests.insert(id, (abort_handle, responder));
+                        let size_bytes = frame.len() + buffered_bytes - assembler.count_buffered_bytes();
+                        open_request_bytes += size_bytes;
+                        open_requests.insert(id, (abort_handle, responder, size_bytes));
                         results.push(future);
                     }
                     ClientMessage::Cancel(id) => {
-                        if let Some((abort_handle, _)) = open_requests.remove(&id) {
+                        if let Some((abort_handle, _, size_bytes)) = open_requests.remove(&id) {
+                            open_request_bytes -= size_bytes;
                             abort_handle.abort();
                         }
                     }

@@ -24,13 +24,14 @@ use vfq_net::{
     Listener, Refusal, RegistryClient, Responder, connect, serve_requests,
 };
 use vfq_protocol::limits::{
-    MAX_CONCURRENT_HANDSHAKES, MAX_OPEN_REQUESTS, MAX_SERVER_FRAME_BYTES, MAX_UNREAD_BYTES,
-    MAX_UNSENT_BYTES,
+    MAX_CONCURRENT_HANDSHAKES, MAX_KEY_MEMORY_BYTES, MAX_OPEN_REQUESTS, MAX_SERVER_FRAME_BYTES,
+    MAX_UNREAD_BYTES, MAX_UNSENT_BYTES,
 };
 use vfq_protocol::proofs::{MissingReason, Outcome};
 use vfq_protocol::rounds::{LaneRequest, LaneTask};
 use vfq_protocol::{
-    ClientMessage, OwnerMessage, Request, RequestError, RequestId, Response, ServerMessage,
+    ClientMessage, OwnerMessage, Request, RequestError, RequestId, RequestPart, Response,
+    ServerMessage,
 };
 
 const SERVER: u8 = 1;
@@ -518,4 +519,37 @@ async fn both_ends_notice_a_frame_that_arrives_slowly() {
     let task = vfq_protocol::row_proofs::TaskId(0);
     link.call(Request::ReportRowProofs(vec![(task, report)])).await.unwrap();
     assert!(link.get_transfer_time().is_some());
+}
+
+/// Each connection stays within its own limits. The requests are incomplete, or never answered.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn connections_of_one_key_share_a_limit_on_memory() {
+    const PART_BYTES: usize = 4 << 20;
+    const PART_COUNT: usize = 16;
+    let bytes = bytes::Bytes::from(vec![0; PART_BYTES]);
+    for is_complete in [false, true] {
+        let (mut listener, endpoint) = start_listener();
+        let (mut clients, mut servers) = (Vec::new(), tokio::task::JoinSet::new());
+        for _ in 0..=MAX_KEY_MEMORY_BYTES / (PART_COUNT * PART_BYTES) {
+            let [client, server] = connect_pair(&mut listener, &endpoint).await;
+            servers.spawn(serve_requests(server, |request, _| async move {
+                let _request = request;
+                std::future::pending().await
+            }));
+            let (_, writer) = clients.push_mut(client.into_split());
+            for index in 0..PART_COUNT {
+                let (offset, bytes) = (index * PART_BYTES, bytes.clone());
+                let request = match is_complete {
+                    true => Request::LogCopy(bytes),
+                    false => {
+                        Request::Part(RequestPart { transfer_id: 0, offset, bytes, is_last: false })
+                    }
+                };
+                writer.queue_message(&ClientMessage::Request(RequestId(index as u64), request));
+                let _ = writer.flush().await;
+            }
+        }
+        let reason = servers.join_next().await.unwrap().unwrap();
+        assert!(matches!(reason, FrameError::MemoryLimit { .. }), "{reason}");
+    }
 }

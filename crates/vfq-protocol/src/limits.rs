@@ -20,6 +20,13 @@ pub const MAX_CLIENT_FRAME_BYTES: usize = MAX_PROOF_BYTES + (64 << 10);
 pub const MAX_SERVER_FRAME_BYTES: usize = 256 << 20;
 /// A server closes a connection that has more unsent response bytes than this.
 pub const MAX_UNSENT_BYTES: usize = 80 << 20;
+/// The most bytes of requests and of unsent responses that a server holds for the connections of one
+/// key. It closes a connection that grows beyond this.
+pub const MAX_KEY_MEMORY_BYTES: usize = 512 << 20;
+/// The same for all keys together.
+pub const MAX_SERVER_MEMORY_BYTES: usize = 4 << 30;
+/// The limit of one key while the server holds over half of that.
+pub const SMALL_KEY_MEMORY_BYTES: usize = 16 << 20;
 /// A link fails a request whose caller has left more response bytes than this unread.
 pub const MAX_UNREAD_BYTES: usize = 80 << 20;
 /// The most unfinished requests on one connection. A service may set a lower limit.

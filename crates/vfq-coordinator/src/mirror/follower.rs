@@ -43,8 +43,15 @@ const LEADER_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The delay before a node with another history is asked for its state again.
 const FORK_RETRY_DELAY: Duration = Duration::from_secs(2);
 
+/// The most rounds, and the most bytes of them, that may precede a checkpoint. An honest node has
+/// only those of the last 10 s, and closes a connection that has 80 MiB unsent.
+const MAX_PENDING_ROUNDS: usize = 16_384;
+const MAX_PENDING_ROUND_BYTES: usize = 256 << 20;
+
 #[derive(Debug, thiserror::Error)]
 enum FollowError {
+    #[error("the node sent {0} rounds of {1} bytes without a checkpoint")]
+    TooManyRounds(usize, usize),
     #[error(transparent)]
     Link(#[from] LinkError),
     #[error("another node delivered the checkpoint earlier")]
@@ -164,7 +171,9 @@ async fn follow_node(
     let mut replay = position.map(|(state, frontier)| start_replica(state, &frontier));
     let known_size = replay.as_ref().map(|replay| replay.log.size());
     let mut responses = link.send_request(known_size.map_or(Request::Follow, Request::FollowFrom));
+    let (mut round_count, mut round_bytes) = (0, 0);
     loop {
+        let earlier_bytes = responses.received_bytes();
         match (responses.receive_response().await?, &mut replay) {
             (Response::Snapshot { checkpoint, state, frontier }, replay) => {
                 check_history(mirror, link, trust, &checkpoint.signed).await?;
@@ -173,6 +182,14 @@ async fn follow_node(
                 replay.publish_checkpoint(*checkpoint, &frontier, (Vec::new(), &[]), Vec::new())?;
             }
             (Response::RoundContent(content), Some(replay)) => {
+                if replay.rounds.is_empty() {
+                    (round_count, round_bytes) = (0, 0);
+                }
+                round_count += 1;
+                round_bytes += responses.received_bytes() - earlier_bytes;
+                if round_count > MAX_PENDING_ROUNDS || round_bytes > MAX_PENDING_ROUND_BYTES {
+                    return Err(FollowError::TooManyRounds(round_count, round_bytes));
+                }
                 let manifest = content.to_manifest();
                 replay.rounds.insert(manifest.compute_digest(), (content, manifest));
             }
@@ -323,9 +340,34 @@ impl Replay<'_> {
 
 #[cfg(test)]
 mod tests {
-    use vfq_replica::testing::TestRegistry;
+    use vfq_net::{Endpoint, Listener, serve_requests};
+    use vfq_replica::testing::{TestRegistry, derive_key};
 
     use super::*;
+
+    #[tokio::test]
+    async fn feed_of_rounds_without_a_checkpoint_ends() {
+        let ((mirror, _events), mut registry) = (Mirror::new(), TestRegistry::new(1));
+        let (sealed, frontier) = (registry.seal(Vec::new()).clone(), registry.log().frontier());
+        assert!(mirror.publish_checkpoint(sealed, &frontier, (Vec::new(), &[]), Vec::new()));
+        let key = derive_key("registry", 0);
+        let mut listener = Listener::bind("127.0.0.1:0", &key, |_| Ok(())).unwrap();
+        let address = listener.local_address().unwrap().to_string();
+        let endpoint = Endpoint { address, public_key: key.public_key() };
+        tokio::spawn(async move {
+            serve_requests(listener.accept().await.0, |_, responder| async move {
+                for _ in 0..=MAX_PENDING_ROUNDS {
+                    responder.send(Response::RoundContent(Arc::default()));
+                }
+                Ok(Response::Done)
+            })
+            .await
+        });
+        let link = Link::new(endpoint, derive_key("coordinator", 0), Default::default());
+        let trust = Trust::from_catalog(registry.state().catalog());
+        let Err(error) = follow_node(&mirror, &link, &trust, true).await;
+        assert!(matches!(error, FollowError::TooManyRounds(..)), "{error}");
+    }
 
     #[test]
     fn feed_from_an_earlier_snapshot_advances_the_mirror_only_within_its_history() {

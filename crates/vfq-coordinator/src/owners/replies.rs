@@ -18,6 +18,8 @@ const ARENA_BYTES: usize = 256 << 10;
 const MAX_SHARED_REPLY_BYTES: usize = 16 << 10;
 /// The least time between two events about one connection's progress in a lane.
 const PROGRESS_EVENT_INTERVAL: Duration = Duration::from_millis(100);
+/// The most changes of one connection's serving state in a second. No request bounds their events.
+const MAX_SERVING_CHANGES: usize = 64;
 
 /// The arguments of a method of [`LaneMachine`](crate::lanes::LaneMachine).
 pub enum OwnerEvent {
@@ -38,6 +40,8 @@ pub struct EventBatch {
 pub struct ReplyReader {
     id: ConnectionId,
     is_serving: Option<bool>,
+    /// The times of the last second's changes of `is_serving`.
+    change_times: Vec<Instant>,
     lanes: [LaneReader; Lane::ALL.len()],
 }
 
@@ -65,7 +69,7 @@ impl EventBatch {
 
 impl ReplyReader {
     pub fn new(id: ConnectionId) -> Self {
-        Self { id, is_serving: None, lanes: Default::default() }
+        Self { id, is_serving: None, change_times: Vec::new(), lanes: Default::default() }
     }
 
     pub fn record_request(&mut self, lane: Lane) {
@@ -86,6 +90,11 @@ impl ReplyReader {
         match message {
             OwnerMessage::SetServing(is_serving) => {
                 if self.is_serving.replace(is_serving) != Some(is_serving) {
+                    self.change_times.retain(|time| time.elapsed() < Duration::from_secs(1));
+                    if self.change_times.len() >= MAX_SERVING_CHANGES {
+                        return Err(FrameError::ProtocolViolation("SetServing changes too often"));
+                    }
+                    self.change_times.push(Instant::now());
                     batch.events.push(OwnerEvent::Serving(self.id, is_serving));
                 }
             }
@@ -151,5 +160,22 @@ impl ReplyReader {
             let received_bytes = reader.partial_outcomes.len();
             batch.events.push(OwnerEvent::Progress { connection: self.id, lane, received_bytes });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vfq_core::ids::OwnerId;
+
+    use super::*;
+
+    #[test]
+    fn owner_that_toggles_its_serving_state_is_disconnected() {
+        let mut reader = ReplyReader::new(ConnectionId { owner: OwnerId(0), serial_number: 0 });
+        let mut batch = EventBatch::default();
+        let result = (0..100_000).try_for_each(|index| {
+            reader.handle_message(OwnerMessage::SetServing(index % 2 == 0), &mut batch)
+        });
+        assert!(result.is_err() && batch.events.len() >= MAX_SERVING_CHANGES);
     }
 }
