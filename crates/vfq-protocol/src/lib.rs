@@ -134,8 +134,8 @@ pub enum Request {
         /// The size of the checkpoint whose state the caller holds, or 0.
         known_size: u64,
     },
-    /// To the registry's leader: put these scans in a round. The result is [`Response::Done`],
-    /// which does not promise that the round commits. A coordinator passes on an analyst's own request.
+    /// To the registry's leader: put these scans in a round. The result is [`Response::Admission`].
+    /// A coordinator passes on an analyst's own request, and returns [`Response::Done`].
     QueueScans(Signed<RoundRequest>),
     /// An encoded `vfq_registry::log_copy::CopyRequest`. The result is [`Response::LogCopy`].
     LogCopy(Bytes),
@@ -236,6 +236,8 @@ pub enum Response {
     Attestations(Box<AttestationProofs>),
     /// The whole state of a pin, in the requested scope.
     PinnedState(Box<StateDelta>),
+    /// The leader's answer to [`Request::QueueScans`].
+    Admission(rounds::Admission),
     /// The next leaves of the log.
     LeafHashes {
         /// In the first response, the frontier of the log before `hashes`.

@@ -1,6 +1,7 @@
 //! The messages of rounds. `docs/rounds.md` gives their sequence.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,7 @@ pub use vfq_core::round::{CheckpointLink, EntryBlocks, EntryInclusion, OwnerOpen
 use vfq_core::round::{LaneId, ResultLeaf, ResultTag, Round, RoundId, RoundProof};
 use vfq_core::sync::StateUpdate;
 
+use crate::RequestError;
 use crate::limits::MAX_PROOF_BYTES;
 use crate::proofs::MissingReason;
 pub use crate::scan_compression::{compress_scan, expand_scan};
@@ -38,6 +40,26 @@ pub const MAX_CELL_BYTES: usize =
 pub const MAX_ENTRY_BYTES: usize = 4 << 20;
 /// The most bytes of openings in one response.
 pub const MAX_OPENINGS_BYTES: usize = 32 << 20;
+
+/// The longest time that a request waits at the leader. It ends just before the client's timeout.
+pub const MAX_QUEUE_TIMEOUT: Duration = Duration::from_millis(9_500);
+
+/// The leader's answer to a request, unless it refuses only that request or its analyst.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Admission {
+    /// Within this time, a round lists the request, or the leader refuses it if it is repeated.
+    /// That does not promise that the round commits.
+    Queued(Duration),
+    /// The request is refused, and so would be that of any other analyst.
+    QueueFull,
+}
+
+impl Admission {
+    /// Returns the error with which a coordinator reports [`Self::QueueFull`].
+    pub fn build_full_queue_error() -> RequestError {
+        RequestError::Overloaded("the next rounds are full".into())
+    }
+}
 
 /// A round that the leader has proposed. It may never commit.
 #[derive(Debug, Clone, Serialize, Deserialize)]
