@@ -6,8 +6,8 @@ use vfq_replica::testing::{TestRegistry, derive_key};
 use super::entry_queue::{
     COORDINATOR_TIMEOUT, MAX_ENTRIES_PER_SEAL, MAX_QUEUED_ENTRIES, SEAL_DELAY,
 };
+use super::round_duration::MAX_ROUND_DURATION;
 use super::round_tests::build_request;
-use super::window::MAX_ROUND_DURATION;
 use super::*;
 use crate::rounds::authenticate_submission;
 

@@ -6,6 +6,7 @@ mod entry_queue;
 mod entry_tests;
 mod fair_queue;
 mod round_builder;
+mod round_duration;
 mod round_queue;
 mod round_queues;
 #[cfg(test)]

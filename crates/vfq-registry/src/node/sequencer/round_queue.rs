@@ -17,7 +17,8 @@ use vfq_protocol::RequestError;
 
 use super::fair_queue::FairQueue;
 use super::round_builder::RoundBuilder;
-use super::window::{MAX_ROUND_DURATION, Window, WindowLimits};
+use super::round_duration::MAX_ROUND_DURATION;
+use super::window::{Window, WindowLimits};
 use crate::rounds::AuthenticatedRequest;
 
 /// The limits of each lane, in microseconds of an average owner's processor and link.
@@ -39,9 +40,6 @@ static LANE_LIMITS: [LaneLimits; Lane::ALL.len()] = [
         burst_capacity_us: 2_000_000,
     },
 ];
-pub(super) const MIN_ROUND_DURATION: Duration = Duration::from_millis(25);
-/// Rounds become longer by the time for which fast lanes queue, less this normal variation.
-const QUEUEING_TOLERANCE: Duration = Duration::from_millis(10);
 /// Each lane may take this fraction of an asked owner's time.
 const BUDGET_DIVISOR: u64 = 2;
 /// The most that one request counts against a budget, which bounds the wait of the next.
@@ -200,9 +198,8 @@ impl RoundQueue {
 
     /// Returns the earliest time at which a round can close, if any request waits.
     pub fn get_deadline(&self) -> Option<Duration> {
-        let queueing_time = self.lanes[Lane::Fast.index()].window.get_queueing_time();
-        let duration = MIN_ROUND_DURATION + queueing_time.saturating_sub(QUEUEING_TOLERANCE);
-        let end = self.round_start.map(|start| start + duration.min(MAX_ROUND_DURATION));
+        let duration = self.lanes[Lane::Fast.index()].window.get_round_duration();
+        let end = self.round_start.map(|start| start + duration);
         let lanes = self.lanes.iter().filter(|lane| !lane.requests.is_empty());
         lanes.map(|lane| lane.budget_time.max(end.unwrap_or_default())).min()
     }

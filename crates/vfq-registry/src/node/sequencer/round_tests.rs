@@ -14,8 +14,8 @@ use vfq_replica::Replica;
 use vfq_replica::testing::TestRegistry;
 
 use super::round_builder::RoundBuilder;
-use super::round_queue::{MIN_ROUND_DURATION, RoundQueue};
-use super::window::MAX_ROUND_DURATION;
+use super::round_duration::{MAX_ROUND_DURATION, MIN_ROUND_DURATION};
+use super::round_queue::RoundQueue;
 use crate::rounds::{AuthenticatedRequest, ClassifiedScan};
 
 const OWNER_COUNT: u32 = 20;

@@ -10,6 +10,8 @@ use std::time::Duration;
 use vfq_core::ids::MemberId;
 use vfq_core::round::{ROUND_LIFETIME_MS, RoundId};
 
+use super::round_duration::{BaseLatency, MAX_ROUND_DURATION, RoundDuration};
+
 /// Less than any request costs. A window without a lane admits one request of any cost.
 const MIN_SIZE_US: f64 = 10.0;
 /// A lane's latency ends with this share of its owners. One coordinator of two has about half of them.
@@ -25,10 +27,6 @@ const ENTRY_TIMEOUT: Duration = Duration::from_millis(500);
 const LAGGING_ENTRY_TIMEOUT: Duration = Duration::from_secs(2);
 /// A lane for a minority of the owners leaves the window after this time. They may all be offline.
 const NARROW_LANE_TIMEOUT: Duration = Duration::from_secs(2);
-/// The weight of one lane in the mean queueing time, if it is above the mean and if it is below.
-/// With equal weights, the length of rounds oscillates when their fixed cost saturates the owners.
-const RISE_WEIGHT: f64 = 1.0 / 2.0;
-const FALL_WEIGHT: f64 = 1.0 / 6.0;
 /// A backlog keeps three lanes in flight. If their fixed cost alone exceeded the queueing time, the
 /// window would shrink without effect. So that time is at least twice the base latency, up to this.
 const MAX_QUEUEING_TIME: Duration = Duration::from_millis(600);
@@ -37,8 +35,6 @@ const MAX_QUEUEING_TIME: Duration = Duration::from_millis(600);
 const MAX_ALLOWANCE: Duration = Duration::from_millis(500);
 /// The allowance falls at this fraction of the elapsed time, so a lasting backlog has none.
 const ALLOWANCE_DECAY_DIVISOR: u32 = 6;
-/// No queueing time lengthens a round beyond this.
-pub(super) const MAX_ROUND_DURATION: Duration = Duration::from_millis(100);
 
 pub(super) struct WindowLimits {
     pub initial_size_us: f64,
@@ -51,8 +47,7 @@ pub(super) struct Window {
     limits: &'static WindowLimits,
     size_us: f64,
     lanes: VecDeque<UnfinishedLane>,
-    /// The latency of a lane without load.
-    base_latency: Option<Duration>,
+    base_latency: BaseLatency,
     /// When the allowance will have fallen to zero.
     allowance_end: Duration,
     latest_latency: Duration,
@@ -63,8 +58,7 @@ pub(super) struct Window {
     reachable_share: f64,
     /// Until this time, a completion has shown those to be reachable.
     reachable_until: Duration,
-    /// The mean time by which recent lanes have exceeded `base_latency`.
-    queueing_time: Duration,
+    round_duration: RoundDuration,
 }
 
 /// What one round adds to a window.
@@ -103,7 +97,7 @@ impl Window {
             limits,
             size_us: limits.initial_size_us,
             lanes: VecDeque::new(),
-            base_latency: None,
+            base_latency: BaseLatency::default(),
             allowance_end: Duration::ZERO,
             latest_latency: Duration::ZERO,
             latest_start: Duration::ZERO,
@@ -111,7 +105,7 @@ impl Window {
             asked_count: 1,
             reachable_share: 1.0,
             reachable_until: Duration::ZERO,
-            queueing_time: Duration::ZERO,
+            round_duration: RoundDuration::default(),
         }
     }
 
@@ -119,8 +113,8 @@ impl Window {
         self.size_us as u64
     }
 
-    pub fn get_queueing_time(&self) -> Duration {
-        self.queueing_time
+    pub fn get_round_duration(&self) -> Duration {
+        self.round_duration.compute_duration(self.asked_count)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -199,7 +193,7 @@ impl Window {
 
     pub fn tick(&mut self, now: Duration) {
         if self.lanes.is_empty() {
-            self.queueing_time = self.queueing_time.mul_f64(1.0 - RISE_WEIGHT);
+            self.round_duration.record_idle_tick();
         }
         self.lanes.retain(|lane| {
             let lifetime = Duration::from_millis(ROUND_LIFETIME_MS);
@@ -224,7 +218,7 @@ impl Window {
             self.lanes.iter().filter(|lane| lane.load.is_broad && lane.latest_entry_time.is_none());
         let is_late =
             |(lane, base): (&UnfinishedLane, _)| now > lane.start_time + base + MAX_ROUND_DURATION;
-        lanes.next().zip(self.base_latency).is_some_and(is_late) && lanes.next().is_some()
+        lanes.next().zip(self.base_latency.0).is_some_and(is_late) && lanes.next().is_some()
     }
 
     fn sum_costs(&self) -> u64 {
@@ -240,14 +234,9 @@ impl Window {
         // Owners answer in order, so the earlier lanes are no longer a load.
         self.lanes.drain(..index);
         let latency = (end_time - lane.start_time).max(Duration::from_millis(1));
-        let base_latency = match self.base_latency {
-            Some(base) if base < latency && lane.is_alone => (base + latency) / 2,
-            base => base.map_or(latency, |base| base.min(latency)),
-        };
-        (self.base_latency, self.latest_latency) = (Some(base_latency), latency);
-        let sample = (latency - base_latency).min(MAX_ROUND_DURATION);
-        let weight = if sample > self.queueing_time { RISE_WEIGHT } else { FALL_WEIGHT };
-        self.queueing_time = self.queueing_time.mul_f64(1.0 - weight) + sample.mul_f64(weight);
+        let base_latency = self.base_latency.add_sample(latency, lane.is_alone);
+        self.round_duration.record_lane(latency + idle_time, lane.is_alone);
+        self.latest_latency = latency;
         self.latest_end = end_time;
         let max_latency =
             base_latency + (2 * base_latency).clamp(self.limits.queueing_time, MAX_QUEUEING_TIME);
