@@ -55,8 +55,8 @@ pub(super) const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
 /// fits into [`MAX_CHECKPOINT_AGE`].
 pub(super) const MAX_TRANSFER_TIME: Duration = Duration::from_secs(7);
 /// Other results, or its work, extend the wait for an owner that one coordinator has given up only
-/// until this age of the lane. Otherwise the second coordinator could make the round expire.
-pub(super) const MAX_REPORTED_WAIT: Duration = Duration::from_secs(8);
+/// until this long before the round expires. Otherwise the second coordinator could cause that.
+pub(super) const EXCLUSION_MARGIN: Duration = Duration::from_secs(2);
 
 /// The grace period is at least this multiplied by the fraction of the owners that are late: 15 ms
 /// for one owner in 4,000, and 1.5 s for one in 40.

@@ -31,7 +31,8 @@ pub(in crate::query::machine) enum Failure {
 pub(in crate::query::machine) struct Assessment {
     /// The owners to ask, by coordinator.
     pub retries: BTreeMap<usize, Vec<OwnerId>>,
-    /// The owners that are not awaited, provided that coverage is met.
+    /// The owners that are not awaited, provided that coverage is met. It is empty while the round
+    /// must continue.
     pub failures: Vec<(OwnerId, Failure)>,
     /// Whether any other owner is awaited.
     pub is_waiting: bool,
@@ -40,57 +41,43 @@ pub(in crate::query::machine) struct Assessment {
 }
 
 impl LaneReports {
-    /// Returns the retries that are due, which count as sent, and the fate of each missing owner.
+    /// Returns the retries that are due, which count as sent, and the fate of each missing owner
+    /// unless one is awaited. It follows every update, so it must rarely visit all owners.
     pub fn assess(&mut self, now: Instant, timer: &mut NextTimer) -> Assessment {
-        self.missing_owners.retain(|owner| self.targets[owner.index()].is_some());
-        if self.is_plainly_waiting(now, timer) {
-            return Assessment { is_waiting: true, ..Default::default() };
+        let is_missing = |owner: &OwnerId| self.targets[owner.index()].is_some();
+        self.unusable_owners.retain(is_missing);
+        if self.missing_owners.len() > 8 * self.missing_count {
+            self.missing_owners.retain(is_missing);
+            // The owners whose retries were next may have results now.
+            self.retry_time = now;
         }
         let mut assessment =
             Assessment { retries: self.take_retries(now, timer), ..Default::default() };
-        let has_late_owner = self.list_targets().any(|(_, target)| {
-            target.reports.iter().any(|report| matches!(report, Report::Late { .. }))
-        });
-        let is_underestimated = self.is_underestimated();
-        for owner in &self.missing_owners {
-            let target = self.targets[owner.index()].as_mut().expect("the list has been pruned");
-            target.was_backlogged |= target.is_backlogged(is_underestimated);
-        }
-        for (owner, target) in self.list_targets() {
-            match self.assess_owner(now, owner, target, is_underestimated, timer) {
-                Some(failure) => assessment.failures.push((owner, failure)),
-                None => assessment.is_waiting = true,
+        // `Failure::Shared` and the expiry end a round although owners are awaited.
+        let is_shared =
+            |(owner, target)| self.assess_owner(now, owner, target, timer) == Some(Failure::Shared);
+        let is_last = now >= self.expiry || self.list_targets(&self.unusable_owners).any(is_shared);
+        let is_awaited = |&(owner, target): &(OwnerId, &Target)| {
+            self.assess_owner(now, owner, target, timer).is_none()
+        };
+        let last_target = self.list_targets(self.awaited_owner.as_slice());
+        let awaited = last_target.chain(self.list_targets(&self.missing_owners)).find(is_awaited);
+        self.awaited_owner = awaited.map(|(owner, _)| owner);
+        assessment.is_waiting = self.awaited_owner.is_some();
+        if is_last || !assessment.is_waiting {
+            for (owner, target) in self.list_targets(&self.missing_owners) {
+                let failure = self.assess_owner(now, owner, target, timer);
+                assessment.failures.extend(failure.map(|failure| (owner, failure)));
+                if target.reports.iter().any(|report| matches!(report, Report::Late { .. })) {
+                    assessment.uncovered_deadline = Some(self.get_progress_deadline());
+                }
             }
         }
-        assessment.uncovered_deadline = has_late_owner.then(|| self.get_progress_deadline());
         assessment
     }
 
-    /// Returns whether no retry can be due yet, while an owner that nobody has listed is awaited.
-    /// That holds after most updates, and saves the passes over all missing owners.
-    fn is_plainly_waiting(&self, now: Instant, timer: &mut NextTimer) -> bool {
-        let mut coordinators = self.coordinators.iter();
-        if self.has_bad_result
-            || coordinators.clone().any(|other| other.is_down || other.error_end.is_some())
-        {
-            return false;
-        }
-        let retry_time = match self.median_time {
-            Some(median) if coordinators.any(|other| !other.has_sent_update) => median,
-            _ => self.compute_retry_time(),
-        };
-        let is_unlisted = |target: &Target| {
-            target
-                .reports
-                .iter()
-                .all(|report| matches!(report, Report::None | Report::Delivered { .. }))
-        };
-        self.list_targets().any(|(_, target)| is_unlisted(target))
-            && timer.wait_until(now, retry_time.min(self.start + LOG_PROOF_TIMEOUT), Timer::Retry)
-    }
-
     /// Returns when a coordinator that has not delivered its owners counts as behind.
-    fn compute_retry_time(&self) -> Instant {
+    pub(super) fn compute_retry_time(&self) -> Instant {
         if let Some(median) = self.median_time {
             return median + (median - self.start).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
         }
@@ -102,14 +89,6 @@ impl LaneReports {
             .then(|| contacts[(contacts.len() - 1) / 2]);
         let time = contact.flatten().map_or(self.start, |time| time + HEARTBEAT_TIMEOUT);
         time.clamp(self.start + MAX_RETRY_DELAY, self.start + CONGESTED_RETRY_DELAY)
-    }
-
-    /// Returns whether most owners are still working, so that the lane is costlier than its estimate.
-    fn is_underestimated(&self) -> bool {
-        let is_working = |(_, target): &(_, &Target)| {
-            target.activities.iter().any(|&activity| activity != Activity::None)
-        };
-        2 * self.list_targets().filter(is_working).count() > self.target_count
     }
 
     fn take_retries(
@@ -126,8 +105,14 @@ impl LaneReports {
         let is_repeated = Vec::from_iter(self.coordinators.iter_mut().map(is_due));
         let lane_time = self.compute_retry_time();
         let mut retries = BTreeMap::<_, Vec<_>>::new();
-        for &owner in &self.missing_owners {
-            let target = self.targets[owner.index()].as_mut().expect("assess has pruned the list");
+        let (mut owners, mut next_retry) =
+            (std::mem::take(&mut self.changed_owners), NextTimer::default());
+        if now >= self.retry_time || is_repeated.contains(&true) {
+            owners.clone_from(&self.missing_owners);
+            self.retry_time = self.expiry;
+        }
+        for owner in owners {
+            let Some(Some(target)) = self.targets.get_mut(owner.index()) else { continue };
             for (rank, index) in list_ranks(&self.routes, owner) {
                 if target.reports[rank] == REDIALING && is_repeated[index] {
                     retries.entry(index).or_default().push(owner);
@@ -165,13 +150,15 @@ impl LaneReports {
                     if is_repeated[index] {
                         retries.entry(index).or_default().push(owner);
                     }
-                } else if !timer.wait_until(now, time, Timer::Retry) {
+                } else if !next_retry.wait_until(now, time, Timer::Retry) {
                     (target.is_retried[rank], self.last_progress) = (true, now);
                     self.coordinators[index].last_contact = Some(now);
                     retries.entry(index).or_default().push(owner);
                 }
             }
         }
+        self.retry_time = next_retry.0.map_or(self.retry_time, |next| next.0.min(self.retry_time));
+        timer.wait_until(now, self.retry_time, Timer::Retry);
         retries
     }
 
@@ -181,7 +168,6 @@ impl LaneReports {
         now: Instant,
         owner: OwnerId,
         target: &Target,
-        is_underestimated: bool,
         timer: &mut NextTimer,
     ) -> Option<Failure> {
         let ranks = list_ranks(&self.routes, owner)
@@ -206,17 +192,14 @@ impl LaneReports {
                 || report.find_reason().is_none()
                 || coordinator.is_down
         });
-        let max_wait = if is_active && (target.was_backlogged || target.is_deferred.contains(&true))
-        {
-            MAX_BACKLOG_WAIT
-        } else if target.is_backlogged(false) {
-            // The coordinator that reports the owner as absent may only have lost its link. The
-            // round expires by the time of its request, so the join counts against this wait.
-            MAX_REPORTED_WAIT.saturating_sub(self.join_time).max(PROGRESS_TIMEOUT)
-        } else {
-            PROGRESS_TIMEOUT
+        // If the other coordinator reports the owner as absent, it may only have lost its link.
+        let explained_end = match is_active {
+            true if target.was_backlogged || target.is_deferred.contains(&true) => {
+                Some(self.start + MAX_BACKLOG_WAIT)
+            }
+            _ => target.is_backlogged(false).then(|| self.expiry - EXCLUSION_MARGIN),
         };
-        let progress_end = self.start + max_wait;
+        let progress_end = explained_end.unwrap_or(self.start).max(self.start + PROGRESS_TIMEOUT);
         let deadline = self.get_progress_deadline().max(progress_end);
         let mut is_awaited = false;
         for (rank, report, coordinator) in ranks.clone().filter(|(.., other)| !other.is_down) {
@@ -251,7 +234,7 @@ impl LaneReports {
             || reporters.any(|(.., coordinator)| !coordinator.is_isolated);
         Some(match reason.filter(|_| is_confirmed) {
             Some(ReportedReason::Stalled)
-                if is_active && target.is_backlogged(is_underestimated) =>
+                if is_active && target.is_backlogged(self.is_underestimated()) =>
             {
                 Failure::Evaluating
             }
@@ -279,7 +262,7 @@ impl LaneReports {
         report.find_reason()?;
         let retry_time = self.compute_retry_time().max(reporter.transfer_end.unwrap_or(self.start));
         let end = retry_time + PROGRESS_TIMEOUT.max(self.grace_period);
-        Some(end.max(self.start + MAX_REPORTED_WAIT))
+        Some(end.max(self.expiry - EXCLUSION_MARGIN))
     }
 
     /// Returns when `coordinator`, which has been retried, counts as silent.
@@ -318,17 +301,12 @@ impl LaneReports {
             .fold(self.last_progress + PROGRESS_TIMEOUT.max(self.grace_period), Instant::max)
     }
 
-    fn list_targets(&self) -> impl Iterator<Item = (OwnerId, &Target)> {
-        let find_target = |&owner: &OwnerId| Some((owner, self.targets[owner.index()].as_ref()?));
-        self.missing_owners.iter().filter_map(find_target)
-    }
-}
-
-impl Target {
-    /// Returns whether the owner's work explains its delay, according to any coordinator.
-    fn is_backlogged(&self, is_underestimated: bool) -> bool {
-        self.activities.contains(&Activity::Backlogged)
-            || (is_underestimated && self.activities.contains(&Activity::Working))
+    /// Iterates over those of `owners` whose results are missing.
+    fn list_targets<'a>(
+        &'a self,
+        owners: &'a [OwnerId],
+    ) -> impl Iterator<Item = (OwnerId, &'a Target)> {
+        owners.iter().filter_map(|&owner| Some((owner, self.targets[owner.index()].as_ref()?)))
     }
 }
 

@@ -12,7 +12,10 @@ use vfq_protocol::rounds::{LaneStatus, OwnerDelay};
 use vfq_verify::answer::ReportedReason;
 
 pub(super) use self::assessment::Failure;
-use super::timers::{ERROR_DELAY, MAX_TRANSFER_TIME, TRANSFER_TIMEOUT};
+use super::timers::{
+    ERROR_DELAY, LOG_PROOF_TIMEOUT, MAX_CHECKPOINT_AGE, MAX_RETRY_DELAY, MAX_TRANSFER_TIME,
+    TRANSFER_TIMEOUT,
+};
 
 /// What one coordinator has sent about an owner that has no counted result.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -38,8 +41,8 @@ const REDIALING: Report = Report::Missing(ReportedReason::Unreachable);
 /// The reports of all coordinators for one lane of one request.
 pub(super) struct LaneReports {
     start: Instant,
-    /// The time from the signing of the request until `start`.
-    join_time: Duration,
+    /// When the round's checkpoint is too old for an answer.
+    expiry: Instant,
     is_shared: bool,
     grace_period: Duration,
     routes: Routes,
@@ -50,6 +53,15 @@ pub(super) struct LaneReports {
     /// Includes every owner with a value in `targets`, ascending.
     missing_owners: Vec<OwnerId>,
     target_count: usize,
+    missing_count: usize,
+    /// The missing owners with any [`Activity`].
+    working_count: usize,
+    /// The owner that the last assessment awaited. While it does, no other needs one.
+    awaited_owner: Option<OwnerId>,
+    /// No retry is due before this time, except for `changed_owners`.
+    retry_time: Instant,
+    /// The owners whose reports have changed since the last assessment.
+    changed_owners: Vec<OwnerId>,
     /// When half of the coordinators with primary targets had delivered a result.
     median_time: Option<Instant>,
     last_progress: Instant,
@@ -60,8 +72,8 @@ pub(super) struct LaneReports {
     /// The number of owners that have been listed as late, and of those with a counted result.
     late_count: usize,
     recovered_count: usize,
-    /// Whether an entry has had an unusable or repeated result, or an owner has deferred one.
-    has_bad_result: bool,
+    /// The owners of which an entry has had an unusable or repeated result.
+    unusable_owners: Vec<OwnerId>,
 }
 
 #[derive(Clone, Default)]
@@ -128,21 +140,26 @@ impl LaneReports {
         }
         Self {
             start: now,
-            join_time,
+            expiry: now - join_time + MAX_CHECKPOINT_AGE,
             is_shared,
             grace_period,
             routes: routes.clone(),
             coordinators,
             targets,
             target_count: owners.len(),
+            missing_count: owners.len(),
             missing_owners: owners,
+            working_count: 0,
+            awaited_owner: None,
+            retry_time: now + MAX_RETRY_DELAY,
+            changed_owners: Vec::new(),
             median_time: None,
             last_progress: now,
             last_late_result: None,
             recovered_since: None,
             late_count: 0,
             recovered_count: 0,
-            has_bad_result: false,
+            unusable_owners: Vec::new(),
         }
     }
 
@@ -172,6 +189,8 @@ impl LaneReports {
             return;
         };
         self.last_progress = now;
+        self.missing_count -= 1;
+        self.working_count -= usize::from(target.is_working());
         if let Some(since) = target.late_since {
             self.recovered_since = Some(self.recovered_since.map_or(since, |time| time.min(since)));
             self.last_late_result = Some(now);
@@ -180,8 +199,11 @@ impl LaneReports {
         if !std::mem::replace(&mut self.coordinators[coordinator].has_delivered, true) {
             let primaries = self.coordinators.iter().filter(|other| other.is_primary);
             let delivered_count = primaries.clone().filter(|other| other.has_delivered).count();
-            if 2 * delivered_count >= primaries.count() {
-                self.median_time.get_or_insert(now);
+            if 2 * delivered_count >= primaries.count() && self.median_time.is_none() {
+                self.median_time = Some(now);
+                self.retry_time = self.retry_time.min(self.compute_retry_time());
+                let listed = self.coordinators.iter().flat_map(|other| &other.listed_owners);
+                self.changed_owners.extend(listed);
             }
         }
     }
@@ -190,7 +212,12 @@ impl LaneReports {
     pub fn record_report(&mut self, coordinator: usize, owner: OwnerId, report: Report) {
         if let Some((target, rank)) = self.find_target(coordinator, owner) {
             target.reports[rank] = report;
-            self.has_bad_result |= !matches!(report, Report::Delivered { .. });
+            if let Report::Delivered { since } = report {
+                self.retry_time = self.retry_time.min(since + LOG_PROOF_TIMEOUT);
+            } else {
+                self.changed_owners.push(owner);
+                self.unusable_owners.push(owner);
+            }
         }
     }
 
@@ -203,12 +230,13 @@ impl LaneReports {
 
     /// Replaces the earlier status of `coordinator`.
     pub fn record_status(&mut self, now: Instant, coordinator: usize, status: &LaneStatus) {
-        let mut earlier_reports = BTreeMap::new();
+        let (mut earlier_reports, was_underestimated) = (BTreeMap::new(), self.is_underestimated());
         for owner in std::mem::take(&mut self.coordinators[coordinator].listed_owners) {
             if let Some((target, rank)) = self.find_target(coordinator, owner)
                 && let Report::Late { .. } | Report::Missing(_) = target.reports[rank]
             {
                 earlier_reports.insert(owner, std::mem::take(&mut target.reports[rank]));
+                self.changed_owners.push(owner);
             }
         }
         self.coordinators[coordinator].is_isolated = status.is_isolated;
@@ -217,6 +245,7 @@ impl LaneReports {
             if target.reports[rank] != Report::None {
                 continue;
             }
+            let was_working = target.is_working();
             target.activities[rank] = match delay {
                 OwnerDelay::Evaluating { is_costly: true } | OwnerDelay::Backlogged => {
                     Activity::Backlogged
@@ -253,11 +282,24 @@ impl LaneReports {
                 target.late_since = Some(target.late_since.map_or(since, |time| time.min(since)));
             }
             let is_redialing = target.reports[rank] == REDIALING;
+            let is_working = target.is_working();
             self.late_count += usize::from(!was_late && target.late_since.is_some());
-            self.has_bad_result |= delay == OwnerDelay::Missing(MissingReason::SentElsewhere);
+            self.working_count =
+                self.working_count + usize::from(is_working) - usize::from(was_working);
+            self.changed_owners.push(owner);
             let Coordinator { listed_owners, error_end, .. } = &mut self.coordinators[coordinator];
             listed_owners.push(owner);
             *error_end = error_end.or(is_redialing.then_some(now + ERROR_DELAY));
+        }
+        let is_underestimated = self.is_underestimated();
+        let owners = match is_underestimated && !was_underestimated {
+            true => &self.missing_owners,
+            false => &self.coordinators[coordinator].listed_owners,
+        };
+        for owner in owners {
+            if let Some(target) = &mut self.targets[owner.index()] {
+                target.was_backlogged |= target.is_backlogged(is_underestimated);
+            }
         }
     }
 
@@ -276,7 +318,10 @@ impl LaneReports {
 
     /// Sets whether nothing more is expected of `coordinator`.
     pub fn set_down(&mut self, coordinator: usize, is_down: bool) {
-        self.coordinators[coordinator].is_down = is_down;
+        if std::mem::replace(&mut self.coordinators[coordinator].is_down, is_down) != is_down {
+            let owners = self.routes.get_coordinators()[coordinator].get_owners();
+            self.changed_owners.extend(owners);
+        }
     }
 
     /// Records that `coordinator` has failed a retry, which is therefore repeated.
@@ -284,9 +329,26 @@ impl LaneReports {
         self.coordinators[coordinator].error_end = Some(now + ERROR_DELAY);
     }
 
+    /// Returns whether most owners are still working, so that the lane is costlier than its estimate.
+    fn is_underestimated(&self) -> bool {
+        2 * self.working_count > self.target_count
+    }
+
     fn find_target(&mut self, coordinator: usize, owner: OwnerId) -> Option<(&mut Target, usize)> {
         let (rank, _) = list_ranks(&self.routes, owner).find(|&(_, index)| index == coordinator)?;
         Some((self.targets.get_mut(owner.index())?.as_mut()?, rank))
+    }
+}
+
+impl Target {
+    fn is_working(&self) -> bool {
+        self.activities.iter().any(|&activity| activity != Activity::None)
+    }
+
+    /// Returns whether the owner's work explains its delay, according to any coordinator.
+    fn is_backlogged(&self, is_underestimated: bool) -> bool {
+        self.activities.contains(&Activity::Backlogged)
+            || (is_underestimated && self.activities.contains(&Activity::Working))
     }
 }
 
