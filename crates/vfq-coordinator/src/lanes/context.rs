@@ -1,6 +1,6 @@
 //! What all lanes of the machine share, and the actions that they request.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ use vfq_protocol::rounds::LaneUpdate;
 
 use super::delays::DelayBudgets;
 use super::links::{ConnectionId, OwnerLinks};
-use super::timing::{LANE_WEIGHT, MAX_LATE_SHARE, PRIMARY_TIMEOUT};
+use super::timing::{LANE_WEIGHT, MAX_LATE_SHARE, MAX_VERIFICATION_JOBS, PRIMARY_TIMEOUT};
 use super::verification::{Signer, VerificationJob};
 
 /// What the driver of the machine must do.
@@ -91,6 +91,10 @@ pub struct Context {
     pub actions: VecDeque<Action>,
     /// When each unfinished lane must next advance.
     pub wakeups: BTreeMap<LaneId, Duration>,
+    /// The unfinished [`VerificationJob`]s of all lanes.
+    pub job_count: usize,
+    /// The lanes whose replies wait for those.
+    pub unverified_lanes: BTreeSet<LaneId>,
     /// How timely each coordinator has logged its primary owners.
     pub primaries: BTreeMap<MemberId, PrimaryRecord>,
     /// The memory of all retained rounds.
@@ -179,6 +183,8 @@ impl Context {
             reachability: Reachability::default(),
             actions: VecDeque::new(),
             wakeups: BTreeMap::new(),
+            job_count: 0,
+            unverified_lanes: BTreeSet::new(),
             primaries: BTreeMap::new(),
             memory_bytes: 0,
             salt_key,
@@ -190,6 +196,16 @@ impl Context {
     /// Makes `lane` advance at the next timeout.
     pub fn wake_lane(&mut self, lane: LaneId) {
         self.wakeups.insert(lane, Duration::ZERO);
+    }
+
+    /// Returns a lane that must advance at `now`, the oldest first.
+    pub fn take_due_lane(&mut self, now: Duration) -> Option<LaneId> {
+        let can_verify = self.job_count < MAX_VERIFICATION_JOBS;
+        let find_due = || Some(*self.wakeups.iter().find(|(_, time)| **time <= now)?.0);
+        let lane =
+            can_verify.then(|| self.unverified_lanes.pop_first()).flatten().or_else(find_due)?;
+        self.wakeups.remove(&lane);
+        Some(lane)
     }
 
     /// Records an outcome or progress of `connection`.

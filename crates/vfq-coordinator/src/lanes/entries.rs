@@ -13,10 +13,10 @@ use vfq_protocol::rounds::{EntryInclusion, LaneEvent, MAX_ENTRY_BYTES};
 use super::context::{Action, Context, NewEntry};
 use super::requests::{LaneRequests, Stage};
 use super::timing::{
-    CONGESTED_VERIFICATION_DELAY, ENTRY_INTERVAL_DIVISOR, MAX_ENTRY_DELAY, RESUBMIT_INTERVAL,
-    Timer, Timers, VERIFICATION_BATCH_REPLIES, VERIFICATION_DELAY,
+    CONGESTED_VERIFICATION_DELAY, ENTRY_INTERVAL_DIVISOR, MAX_ENTRY_DELAY, MAX_VERIFICATION_JOBS,
+    RESUBMIT_INTERVAL, Timer, Timers, VERIFICATION_BATCH_REPLIES, VERIFICATION_DELAY,
 };
-use super::verification::{VerificationJob, VerifiedReplies};
+use super::verification::{VerificationJob, VerifiedReplies, is_small_batch};
 
 #[derive(Default)]
 pub struct LaneEntries {
@@ -107,6 +107,12 @@ impl LaneEntries {
         {
             return;
         }
+        if context.job_count >= MAX_VERIFICATION_JOBS
+            && !is_small_batch(self.unverified.iter().map(|(_, reply)| reply.len()))
+        {
+            context.unverified_lanes.insert(requests.plan.id());
+            return;
+        }
         let (state, owners) = (&requests.basis.state, requests.basis.get_owners());
         let job_count = (self.unverified.len() / VERIFICATION_BATCH_REPLIES).max(1);
         let batch_size = self.unverified.len().div_ceil(job_count);
@@ -130,6 +136,7 @@ impl LaneEntries {
                 signers,
             }));
             self.job_count += 1;
+            context.job_count += 1;
         }
     }
 

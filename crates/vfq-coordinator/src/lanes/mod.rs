@@ -104,8 +104,7 @@ impl LaneMachine {
     /// Drops expired rounds, and advances each lane that has changed or has a timer that is due.
     pub fn handle_timeout(&mut self, now: Duration) {
         self.rounds.expire_rounds(&mut self.context, now);
-        while let Some((&id, _)) = self.context.wakeups.iter().find(|(_, time)| **time <= now) {
-            self.context.wakeups.remove(&id);
+        while let Some(id) = self.context.take_due_lane(now) {
             if let Some(lane) = self.rounds.get_open_lane(id) {
                 lane.advance_lane(&mut self.context, now);
             }
@@ -281,8 +280,9 @@ impl LaneMachine {
 
     /// Handles the result of an [`Action::Verify`].
     pub fn handle_verified_replies(&mut self, result: VerifiedReplies) {
+        self.context.job_count -= 1;
+        self.context.wake_lane(result.lane);
         if let Some(lane) = self.rounds.get_open_lane(result.lane) {
-            self.context.wake_lane(result.lane);
             lane.entries.finish_verification(&mut self.context, &mut lane.requests, result);
         }
     }

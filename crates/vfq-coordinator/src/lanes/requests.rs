@@ -351,10 +351,9 @@ impl LaneRequests {
             let (is_awaited, stall_time) = (queue.overdue_time.is_none(), queue.get_stall_time());
             self.slots[index].stage = Stage::Asked { is_dispatch, is_awaited };
             self.awaited_count += usize::from(is_awaited);
-            self.awaits_primary_owner |= is_awaited && is_dispatch;
-            if !self.slots[index].is_redundant()
-                && queue.overdue_time.is_none_or(|time| time > self.start_time)
-            {
+            let is_needed = !self.slots[index].is_redundant();
+            self.awaits_primary_owner |= is_needed && is_awaited && is_dispatch;
+            if is_needed && queue.overdue_time.is_none_or(|time| time > self.start_time) {
                 self.expects_dispatch_reply |= is_dispatch;
                 self.expects_later_reply |= !is_dispatch;
             }

@@ -9,6 +9,8 @@ use vfq_core::keys::{DecompressedKey, Signature, SignatureBatch};
 use vfq_core::round::LaneId;
 use vfq_protocol::lane::{LanePlan, OwnerReply};
 
+use super::timing::{MAX_INLINE_BYTES, MAX_INLINE_REPLIES};
+
 /// Some replies to one lane.
 pub struct VerificationJob {
     pub(super) plan: Arc<LanePlan>,
@@ -38,7 +40,17 @@ pub struct VerifiedReplies {
     pub(super) single_check_count: usize,
 }
 
+/// Returns whether the replies with `sizes_bytes` are verified sooner than another thread starts.
+pub(super) fn is_small_batch(sizes_bytes: impl ExactSizeIterator<Item = usize>) -> bool {
+    sizes_bytes.len() <= MAX_INLINE_REPLIES && sizes_bytes.sum::<usize>() <= MAX_INLINE_BYTES
+}
+
 impl VerificationJob {
+    /// Returns whether the driver should run the job itself.
+    pub fn is_small(&self) -> bool {
+        is_small_batch(self.replies.iter().map(|reply| reply.bytes.len()))
+    }
+
     /// Recomputes the result roots, and checks their signatures.
     pub fn verify_replies(self) -> VerifiedReplies {
         let get_max_bytes = |position: usize| self.max_result_bytes[position];
