@@ -12,7 +12,7 @@ something shows that nothing was lost. This replaces "What has no fix" in [the e
 | --- | --- |
 | Wait for every coordinator's copy | Deployments start their nodes first, and empty coordinators prove nothing |
 | A flag for the first start | It stays in service files, and breaks existing scripts |
-| A marker from `party init` | That command does not know the network, so a key could serve only one |
+| A marker from `party init` | That command does not know the network, so a key could serve only one. Added later, without consuming it: [see below](#the-first-network-file) |
 | A marker from the first `join`, if the network file has seen no checkpoint | Chosen. The usage marker gets a state before its first use, and the runbook already keeps it out of backups |
 
 ## Telling a restored file from the original
@@ -27,6 +27,29 @@ something shows that nothing was lost. This replaces "What has no fix" in [the e
 
 A disk image keeps both values, and no file can notice it. A moved directory looks restored. For a minority of nodes, or a
 coordinator beside a working registry, that costs nothing.
+
+## The first network file
+
+Empty nodes that joined again with the very first `network.vfq` got a new usage marker, and signed a second log. That join has the same
+key and the same file as the first one, so only a third input can tell them apart. `party init` now writes `origin-KEY.used` when it generates
+a node's key, and `join` creates a usage marker only beside that file. Nothing consumes it, so a key still serves any number of networks: it
+says that the directory is the original, in which every earlier join has left its marker. It names the key, because an operator can copy an
+old key over a new one. The cost is that a new network needs node keys from this release, moved with their `*.used` files.
+`empty_nodes_with_the_first_network_file_sign_no_fork` tests it.
+
+## Disk images of all servers have no fix
+
+Take two runs that are equal until every server loses power at time T. In the first, the servers stay off until U. In the second, they are
+imaged, run on, confirm a revocation, and get their images back at U. At U every server has the same bytes, inodes and clock in both. The
+steward is offline in both, and no owner need have seen the later log: its last sync can precede the revocation. So the servers act alike in
+both runs. In the first they must resume by themselves, and in the second that is a fork.
+
+| Attempt | Why it fails |
+| --- | --- |
+| Refuse after a long gap in the wall clock, or after any reboot of all servers | Both runs have it. That makes every power loss need the steward |
+| Ask the owners for their latest checkpoints | It narrows the window, but a write would have to wait for owners to close it. A read quorum of 4,000 unreliable owners also ends self-recovery |
+| Ask the steward | It holds the revocation, and refuses the fork once it runs. Requiring it is the first attempt again |
+| A counter that no image holds, in a TPM or at an outside witness | It would work, and changes the premise: some machine or device is not restored. One coordinator that is not restored already is such a witness, if it holds the write |
 
 ## An interrupted rotation
 

@@ -7,7 +7,6 @@ import time
 from . import declare_issue
 from .network import (
     COUNT_SQL,
-    HTTP_PORT_OFFSET,
     describe_result,
     generate_claims,
     poll_until,
@@ -63,31 +62,6 @@ def known_issue_servers_restored_from_disk_images_sign_no_fork(network, is_contr
     network.start_servers(*servers, "o0")
     rows = network.count_rows(30, analyst="bob")
     return rows is None, f"the revoked analyst gets {rows}"
-
-
-@declare_issue(r"signs size \d+ after size \d+")
-def known_issue_empty_nodes_with_the_first_network_file_sign_no_fork(network, is_control):
-    """Such nodes take the network for new unless a coordinator's copy reaches them within 3 s."""
-
-    def fetch_signed_size():
-        lines = network.fetch_page("r0", HTTP_PORT_OFFSET, "/checkpoint").splitlines()
-        return int(lines[1]) if len(lines) > 2 else None
-
-    create_network(network)
-    first_file = shutil.copy(network.directory / "steward/network.vfq", network.directory)
-    network.run_steward("enroll", network.initialize_party("analyst", "bob"))
-    earlier_size = poll_until(fetch_signed_size, 120)
-    assert earlier_size
-    network.simulate_power_loss(*NODES, *COORDINATORS, "o0")
-    for name in NODES:
-        shutil.rmtree(network.directory / name / "data")
-        for path in (network.directory / name).iterdir():
-            if path.name != "secret.key":
-                path.unlink()
-        network.join_network(name, "steward/network.vfq" if is_control else first_file)
-    network.start_servers(*NODES)
-    size = poll_until(fetch_signed_size, 20 if is_control else 120)
-    return size is None, f"r0 signs size {size} after size {earlier_size}"
 
 
 @declare_issue(r"exit code 4: .*steward")

@@ -9,7 +9,7 @@ use vfq_core::ids::{NetworkId, OwnerId};
 use vfq_core::keys::{PublicKey, SecretKey};
 use vfq_files::{
     FileError, create_private_directory, generate_secret_key, read_secret_key, read_toml,
-    resolve_path, sync_directory, write_secret_key, write_toml,
+    resolve_path, sync_directory, write_atomically, write_secret_key, write_toml,
 };
 use vfq_registry::{create_usage_marker, write_genesis_file};
 use vfq_verify::Trust;
@@ -47,7 +47,18 @@ impl PartyDirectory<'_> {
     pub fn initialize_party(self, name: String, role: PartyRole) -> Result<Party, AdminError> {
         let party = Party { name, public_key: PublicKey([0; 32]), role };
         party.validate()?;
-        Ok(Party { public_key: self.read_or_generate_key(KEY_FILE)?.public_key(), ..party })
+        let is_new_key = !self.0.join(KEY_FILE).exists();
+        let public_key = self.read_or_generate_key(KEY_FILE)?.public_key();
+        if is_new_key && matches!(party.role, PartyRole::Registry { .. }) {
+            write_atomically(&self.get_origin_marker(public_key), b"")?;
+        }
+        Ok(Party { public_key, ..party })
+    }
+
+    /// Returns the file which shows that the node's `public_key` was generated in this directory, so
+    /// that any usage marker of that key is here too. Its extension keeps it out of the same backups.
+    fn get_origin_marker(self, public_key: PublicKey) -> PathBuf {
+        self.0.join(format!("origin-{public_key}.used"))
     }
 
     /// Makes this the directory of the steward of a new network. See [`Network::create`].
@@ -180,14 +191,18 @@ impl PartyDirectory<'_> {
         self,
         previous: Option<&Network>,
         next: &Network,
-        &Enrollment { id, party: Party { ref role, .. }, .. }: &Enrollment,
+        &Enrollment { id, party: Party { ref role, public_key, .. }, .. }: &Enrollment,
     ) -> Result<PathBuf, AdminError> {
         let path = self.get_config_file(role);
         update_config_file(&self.0.join(TRUST_FILE), previous, next, Network::build_trust)?;
         match role {
             PartyRole::Registry { .. } => {
                 // Otherwise the node may have run, with data that this directory lacks.
-                if previous.is_none() && !path.exists() && next.checkpoint_size == 0 {
+                if previous.is_none()
+                    && !path.exists()
+                    && next.checkpoint_size == 0
+                    && self.get_origin_marker(public_key).exists()
+                {
                     create_usage_marker(&self.0.join(KEY_FILE), next.id())?;
                 }
                 write_genesis_file(&self.0.join(GENESIS_FILE), &next.genesis)?;

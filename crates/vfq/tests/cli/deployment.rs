@@ -49,6 +49,8 @@ impl Deployment {
             |genesis| genesis.format_version = format_version,
         );
         result.unwrap();
+        fs::copy(deployment.get_path("steward/network.vfq"), deployment.get_path("first.vfq"))
+            .unwrap();
         deployment.join_and_start(&names);
         deployment.enroll_party("analyst", "alice");
         deployment.enroll_party("owner", "clinic");
@@ -135,10 +137,15 @@ impl Deployment {
 
     /// Runs `party join`, and gives a new configuration the ports and the mark directory.
     pub fn join_network(&self, name: &str) -> Output {
+        self.join_with_file(name, "steward/network.vfq")
+    }
+
+    /// `first.vfq` is the network file from before the steward's first change.
+    pub fn join_with_file(&self, name: &str, network_file: &str) -> Output {
         let path = self.get_path(&self.get_config_file(name));
         let (is_new, id) = (!path.exists(), self.read_network().id().0);
-        let output = self
-            .run_command(&format!("party join --dir {name} --network-id {id} steward/network.vfq"));
+        let output =
+            self.run_command(&format!("party join --dir {name} --network-id {id} {network_file}"));
         if is_new && let Ok(text) = fs::read_to_string(&path) {
             let address = self.get_address(name, PORT_COUNT - 1);
             let text = match self.parties[name].0 {

@@ -20,7 +20,9 @@ use crate::harness::{Output, wait_until};
 fn remove_usage_marker(deployment: &Deployment, directory: &str) {
     let entries = fs::read_dir(deployment.get_path(directory)).unwrap();
     let is_marker = |path: &PathBuf| path.extension().is_some_and(|extension| extension == "used");
-    fs::remove_file(entries.map(|entry| entry.unwrap().path()).find(is_marker).unwrap()).unwrap();
+    let paths = Vec::from_iter(entries.map(|entry| entry.unwrap().path()).filter(is_marker));
+    assert!(!paths.is_empty());
+    paths.iter().for_each(|path| fs::remove_file(path).unwrap());
 }
 
 /// Returns a network without running coordinators. Only the nodes and the steward, and no backup
@@ -65,6 +67,15 @@ fn nodes_that_are_restored_from_copied_files_with_usage_markers_sign_nothing() {
 
 #[test]
 fn nodes_that_have_kept_only_their_keys_start_no_second_log() {
+    assert_keys_start_no_second_log("steward/network.vfq");
+}
+
+#[test]
+fn empty_nodes_with_the_first_network_file_sign_no_fork() {
+    assert_keys_start_no_second_log("first.vfq");
+}
+
+fn assert_keys_start_no_second_log(network_file: &str) {
     let mut deployment = start_with_uncopied_revocation();
     cut_power(&mut deployment, &NODES);
     for name in NODES {
@@ -73,7 +84,7 @@ fn nodes_that_have_kept_only_their_keys_start_no_second_log() {
         fs::remove_dir_all(deployment.get_path(name)).unwrap();
         fs::create_dir(deployment.get_path(name)).unwrap();
         vfq_files::write_secret_key(&path, &key).unwrap();
-        deployment.join_network(name).assert_success();
+        deployment.join_with_file(name, network_file).assert_success();
         deployment.start_server(name);
     }
     wait_until_recovery_is_required(&deployment, "r0");
