@@ -20,9 +20,9 @@ cancels in each group. The patients that must remain of a difference are those o
 A plain scan does not say how many of its values are 0. So a masked sum gets a second patient scan, of the values other than 0. The
 first one stays, because it gives the records without a key. Saved files fix their scans, so that is a new plan, `MaskedSums`.
 
-**Limits.** A 0 in a record without a patient key counts as a contribution: finding those needs a plain scan that certificates and
-owners' limits would treat as one of values. An outer
-count of rows is 0, and shown, if its condition selects none. A sum of rates with different denominators does not cancel later.
+A plain scan [counts the zeros without a key](bugs/mask-ignores-rejected-rows-and-unkeyed-zeros.md) too.
+
+**Limits.** A sum of rates with different denominators does not cancel later.
 
 **Cost.** One more patient scan for each masked sum or mean. With an outer `SELECT`, the groups are traced on one thread, and their traces are kept until it ends.
 On 98,288 groups, evaluation took 1.5 to 2.5 s of CPU with an outer sum or a window, and 0.76 s without one, in a test build on a loaded

@@ -55,15 +55,16 @@ impl DisclosurePolicy {
 }
 
 /// Returns whether `scan` counts the patients who have a value, or one other than 0, of an attribute
-/// that it reads for nothing else. That test takes the place of a measure, which a patient scan cannot have.
+/// that it reads for nothing else, or the rows that have one other than 0. That test takes the place of a measure.
 fn has_measure_test(scan: &RowScan) -> bool {
     let conditions = scan.filter.conjuncts();
     let is_measure_test = |condition: &Predicate<_>| {
         matches!(condition, Predicate::In(id, set) if set.union(&ValueSet::single(0.into())) == ValueSet::non_null()
+            && (scan.patients.is_some() || scan.measures.is_empty() && !set.contains(&0.into()))
             && scan.groups.iter().all(|group| group.attribute != *id)
             && conditions.iter().filter(|other| other.columns().contains(id)).count() == 1)
     };
-    scan.patients.is_some() && !has_cohort(scan) && conditions.iter().any(is_measure_test)
+    !has_cohort(scan) && conditions.iter().any(is_measure_test)
 }
 
 impl Default for DisclosurePolicy {
@@ -126,15 +127,16 @@ mod tests {
         let positive_amounts = Predicate::In(DISPENSE_AMOUNT, ValueSet::range(1.into(), None));
         let nonzero = ValueSet::non_null().intersection(&ValueSet::single(0.into()).complement());
         let nonzero_amounts = Predicate::In(DISPENSE_AMOUNT, nonzero);
-        for (conditions, expected) in [
-            (vec![require_value(DISPENSE_AMOUNT)], true),
-            (vec![require_value(DISPENSE_AMOUNT), require_value(AGE)], false),
-            (vec![positive_amounts], false),
-            (vec![nonzero_amounts], true),
+        for (conditions, allows_rows, expected) in [
+            (vec![require_value(DISPENSE_AMOUNT)], false, true),
+            (vec![require_value(DISPENSE_AMOUNT), require_value(AGE)], false, false),
+            (vec![positive_amounts], false, false),
+            (vec![nonzero_amounts], true, true),
         ] {
             let filter = Predicate::and(conditions.into_iter().chain([women.clone()]));
             let mut scan = RowScan::new(filter, Vec::new(), Vec::new());
-            assert!(!is_allowed(policy, &scan), "{scan:?}");
+            assert_eq!(is_allowed(policy, &scan), allows_rows, "{scan:?}");
+            assert!(!is_allowed(policy, &RowScan { measures: vec![AGE], ..scan.clone() }));
             scan.patients = Some(Box::new(PatientScan::default()));
             assert_eq!(is_allowed(policy, &scan), expected, "{scan:?}");
         }

@@ -15,7 +15,7 @@ use super::differences::Differences;
 use super::histogram::MAX_STATISTICS_WITH_MARGIN;
 use super::merging::{AbsoluteSums, ScanGroup, find_histogram_key};
 use super::parallel::{map_items, sort_items};
-use super::record_counts::{GroupTraces, TermTraces};
+use super::record_counts::{GroupTraces, TermTraces, find_least_count};
 use super::result_group::ResultGroup;
 use super::term_values::{TermError, TermValues};
 use super::{BoundPlan, Plan, Quantity, Source};
@@ -159,9 +159,7 @@ impl BoundPlan {
         let mut group_runs = Vec::from_iter(runs.chunk_by(|left, right| left.keys == right.keys));
         if self.masking_scans.is_some() {
             // No certificate covers a masking scan, so a false one must not add a row.
-            let has_value = |group: &ScanGroup| {
-                !self.is_masking_scan(&self.row_scans[group.scan_index as usize].scan)
-            };
+            let has_value = |group: &ScanGroup| !self.is_masking_scan(group.scan_index as usize);
             group_runs.retain(|runs| runs.iter().flat_map(|run| run.scan_groups).any(has_value));
         }
         if query.groups.is_empty() && group_runs.is_empty() {
@@ -239,7 +237,7 @@ impl BoundPlan {
         groups: &[ResultGroup],
         indexes: &[usize],
     ) -> Result<Vec<ResultRow>, TermError> {
-        let Query { outputs, outer_selects, .. } = &*self.query;
+        let Query { outputs, outer_selects, having, .. } = &*self.query;
         if !outer_selects.is_empty() {
             let mut differences = Differences::new(self);
             let inputs = rows.into_iter().zip(indexes).map(|(mut row, &index)| {
@@ -248,8 +246,13 @@ impl BoundPlan {
                 (row, outputs.iter().map(|output| traces.trace_term(output.term)).collect())
             });
             let mut traced_rows = Vec::from_iter(inputs);
+            let rejected = groups.iter().filter(|it| it.evaluate_condition(having) == Ok(false));
+            let mut rejection_count = find_least_count(rejected.map(|group| {
+                GroupTraces::new(group, 0, &mut Differences::new(self)).count_rejection(having)
+            }));
             for outer in outer_selects {
-                traced_rows = outer.evaluate(traced_rows, &mut differences)?;
+                traced_rows =
+                    outer.evaluate(traced_rows, &mut rejection_count, &mut differences)?;
             }
             rows = traced_rows.into_iter().map(|(row, _)| row).collect();
         }

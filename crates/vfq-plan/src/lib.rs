@@ -62,7 +62,7 @@ pub enum Plan {
     Refined(Vec<Resolution>),
     /// Like `Refined`, or `OnDemand` without resolutions, with [`Decomposition::add_masking_scans`].
     Masked(Option<Vec<Resolution>>),
-    /// Like `Masked`, and also counts the patients who add something other than 0 to each sum.
+    /// Like `Masked`, and also counts the records and patients that add something other than 0 to each sum.
     MaskedSums(Option<Vec<Resolution>>),
 }
 
@@ -188,7 +188,7 @@ impl Plan {
     pub fn with_masking_scans(self, query: &Query, schema: &[Attribute]) -> Self {
         let resolutions = self.get_resolutions().map(Vec::from);
         match find_patient_key(schema) {
-            Some(_) if !list_sums(query).is_empty() => Self::MaskedSums(resolutions),
+            _ if !list_sums(query).is_empty() => Self::MaskedSums(resolutions),
             Some(_) if query.patients.is_none() => Self::Masked(resolutions),
             _ => self,
         }
@@ -228,20 +228,25 @@ pub fn bind_plan(
 }
 
 impl BoundPlan {
-    /// Returns whether `scan`, one of `row_scans`, is a patient scan of a query that does not read
-    /// the key. It decides only which values are masked.
-    pub fn is_masking_scan(&self, scan: &RowScan) -> bool {
-        self.query.patients.is_none() && scan.patients.is_some()
+    /// Returns whether the scan with `scan_index` decides only which values are masked: a patient
+    /// scan of a query that does not read the key, or a count of the values other than 0.
+    fn is_masking_scan(&self, scan_index: usize) -> bool {
+        let sources = &self.sources[scan_index];
+        self.query.patients.is_none() && self.row_scans[scan_index].scan.patients.is_some()
+            || !sources.is_empty()
+                && sources.iter().all(|source| matches!(source.1, Quantity::NonzeroValues(_)))
+                && self.checks.iter().all(|check| check.0 != scan_index)
     }
 
-    /// Iterates over the scans that are not [`Self::is_masking_scan`].
+    /// Iterates over the scans that decide more than which values are masked.
     pub fn list_value_scans(&self) -> impl Iterator<Item = &RowScan> {
-        self.row_scans.iter().map(|bound| &bound.scan).filter(|scan| !self.is_masking_scan(scan))
+        let indexes = (0..self.row_scans.len()).filter(|&index| !self.is_masking_scan(index));
+        indexes.map(|index| &self.row_scans[index].scan)
     }
 
     /// Returns whether masking counts patients instead of records.
     fn counts_patients(&self) -> bool {
-        self.query.patients.is_some() || self.masking_scans.is_some()
+        self.query.patients.is_some() || self.masking_scans.is_some_and(|scans| scans.has_key)
     }
 
     /// Returns `false` only if the result takes nothing but patient counts from the scan.

@@ -1,6 +1,6 @@
 //! Counts the patients behind each value, where the query's own scans do not.
 //!
-//! These scans change no value, and ask only the owners that hold the key.
+//! These scans change no value. Those that read the key ask only the owners that hold it.
 
 use std::collections::BTreeSet;
 
@@ -19,8 +19,10 @@ use crate::{Decomposition, PlanError, Quantity, Source, Subquery};
 pub(super) struct MaskingScans {
     /// Whether several groups of a scan, which can have the same patients, make one result group.
     pub merges_keys: bool,
-    /// Whether each sum has a [`Quantity::PatientsWithNonzero`].
+    /// Whether each sum has a [`Quantity::NonzeroValues`] and a [`Quantity::PatientsWithNonzero`].
     pub counts_nonzero: bool,
+    /// Whether the schema has a patient key.
+    pub has_key: bool,
 }
 
 /// Returns the sources of the sums and averages of `query` that no histogram computes.
@@ -32,22 +34,39 @@ pub(super) fn list_sums(query: &Query) -> BTreeSet<Source> {
     sums.collect()
 }
 
+fn select_nonzero_values(id: AttributeId) -> Predicate<AttributeId> {
+    Predicate::In(id, ValueSet::non_null().intersection(&ValueSet::single(0.into()).complement()))
+}
+
 impl Decomposition {
     /// Appends a count of patients for each subquery, over its owners that satisfy `holds_key`,
     /// unless `query` has those. If it `counts_nonzero`, each sum is followed by a count of the
-    /// patients who have a value other than 0.
+    /// patients who have a value other than 0, and a count of those values precedes all of these.
     pub fn add_masking_scans(
         &mut self,
         query: &Query,
         counts_nonzero: bool,
         holds_key: impl Fn(OwnerId, AttributeId) -> bool,
     ) -> Result<(), PlanError> {
-        let key =
-            find_patient_key(&self.schema).filter(|_| counts_nonzero || query.patients.is_none());
-        let key = key.ok_or(PlanError::InvalidQuery)?;
+        let key = find_patient_key(&self.schema);
+        if !counts_nonzero && (key.is_none() || query.patients.is_some()) {
+            return Err(PlanError::InvalidQuery);
+        }
         let sums = if counts_nonzero { list_sums(query) } else { BTreeSet::new() };
         let (subqueries, mut sources) = (self.subqueries.clone(), BTreeSet::new());
+        for subquery in &subqueries {
+            if let Quantity::Measure(id) = subquery.quantity
+                && sums.contains(&(subquery.filter_index, subquery.quantity))
+            {
+                self.subqueries.push(Subquery {
+                    filter: Predicate::and([subquery.filter.clone(), select_nonzero_values(id)]),
+                    quantity: Quantity::NonzeroValues(id),
+                    ..subquery.clone()
+                });
+            }
+        }
         for class in subqueries.chunk_by(|left, right| left.owner_class == right.owner_class) {
+            let Some(key) = key else { break };
             let mut holders = self.owner_classes[class[0].owner_class].clone();
             holders.retain(|&(owner, _)| holds_key(owner, key));
             if holders.is_empty() {
@@ -73,15 +92,14 @@ impl Decomposition {
                     add_count(quantity.to_patients(), has_value.unwrap_or(Predicate::TRUE));
                 }
                 if let Some(id) = measure.filter(|_| sums.contains(&(*filter_index, *quantity))) {
-                    let nonzero =
-                        ValueSet::non_null().intersection(&ValueSet::single(0.into()).complement());
-                    add_count(Quantity::PatientsWithNonzero(id), Predicate::In(id, nonzero));
+                    add_count(Quantity::PatientsWithNonzero(id), select_nonzero_values(id));
                 }
             }
         }
         let merges_keys =
             query.patients.is_none() && can_merge_keys(query, &self.schema, &self.keys.groupings);
-        self.masking_scans = Some(MaskingScans { merges_keys, counts_nonzero });
+        self.masking_scans =
+            Some(MaskingScans { merges_keys, counts_nonzero, has_key: key.is_some() });
         Ok(())
     }
 }

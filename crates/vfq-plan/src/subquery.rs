@@ -69,6 +69,8 @@ pub enum Quantity {
     PatientsWithValue(AttributeId),
     /// Those with a value other than 0, and their rows that have one.
     PatientsWithNonzero(AttributeId),
+    /// The rows with a value other than 0, whether or not they have a patient key.
+    NonzeroValues(AttributeId),
     /// The rows without a patient key, which the answer reports.
     UnkeyedRows,
     /// The rows that violate [`Patients::keyed_filter`](crate::query::Patients::keyed_filter).

@@ -12,30 +12,37 @@ use crate::term_values::{TermError, TermValues};
 
 /// A sum, a mean or a dispersion rests on the patients of its values other than 0, a quantile on those
 /// of the values that it selects, and a count of rows on none. Each also rests on the values by which
-/// its rows are selected. Also returns the patients of the groups whose keys the result describes.
+/// its rows are selected. If no value selects any, the result is not masked for that, and so reveals
+/// that every test has failed. It then rests on each rejected row, or on `rejection_count` for those of
+/// earlier clauses. Also returns the patients of the groups whose keys the result describes.
 pub fn compute_aggregate<'a, 'b: 'a>(
     RowAggregate { statistic, operand, filter }: &RowAggregate,
     rows: impl Iterator<Item = &'a Row<'b>>,
+    mut rejection_count: u64,
     differences: &mut Differences,
 ) -> Result<(TracedCell, u64), TermError> {
     let (mut values, mut selection_counts, mut group_counts) = (Vec::new(), Vec::new(), Vec::new());
     let is_count = matches!(statistic, Statistic::Count | Statistic::CountDistinct);
+    let mut null_count = 0;
     for row in rows {
-        if row.evaluate_condition(filter)?
-            && let cell = row.evaluate_term(*operand)?
-            && cell != Cell::Null
-        {
-            let trace = row.trace_term(*operand);
-            // A count selects the rows in which its formula is not NULL.
-            let operand_count = if is_count && trace.is_formula { trace.count } else { 0 };
-            selection_counts.push(find_least_count([
-                row.selection_count,
-                row.count_selection(filter),
-                operand_count,
-            ]));
-            group_counts.push(if trace.reads_key { row.group_count } else { 0 });
-            values.push(TracedCell { cell, trace });
+        if !row.evaluate_condition(filter)? {
+            rejection_count = find_least_count([rejection_count, row.count_rejection(filter)]);
+            continue;
         }
+        let (cell, trace) = (row.evaluate_term(*operand)?, row.trace_term(*operand));
+        // An aggregate selects the rows in which its formula is not NULL.
+        let operand_count = if trace.is_formula { trace.count } else { 0 };
+        if cell == Cell::Null {
+            null_count = find_least_count([null_count, operand_count]);
+            continue;
+        }
+        selection_counts.push(find_least_count([
+            row.selection_count,
+            row.count_selection(filter),
+            if is_count { operand_count } else { 0 },
+        ]));
+        group_counts.push(if trace.reads_key { row.group_count } else { 0 });
+        values.push(TracedCell { cell, trace });
     }
     let mut key_count = 0;
     if !is_count && group_counts.iter().any(|&count| count > 0) {
@@ -46,6 +53,10 @@ pub fn compute_aggregate<'a, 'b: 'a>(
     let mut result = compute_statistic(*statistic, values, differences)?;
     let selection_count =
         differences.unite_counts(selection_counts.into_iter().map(|it| (it, false)));
+    if is_count || result.trace.count == 0 {
+        rejection_count = find_least_count([rejection_count, null_count]);
+    }
+    let selection_count = if selection_count > 0 { selection_count } else { rejection_count };
     result.trace.count = find_least_count([result.trace.count, selection_count]);
     result.trace.is_formula |= selection_count > 0;
     Ok((result, key_count))

@@ -112,8 +112,8 @@ impl<'a> GroupTraces<'a> {
         };
         // A sum of zeros reveals the value of each of its records.
         let (_, [count, _]) = if counts.0 > 0 { counts } else { all };
-        let trace =
-            Trace { product, count, reads_window: false, is_formula: false, reads_key: false };
+        let is_count = matches!(term, Term::CountRows | Term::CountPatients | Term::Count(_));
+        let trace = Trace { product, is_count, ..Trace::from_cell(&cell, count) };
         self.aggregates.push(((term, filter_index), trace.clone()));
         trace
     }
@@ -143,13 +143,7 @@ impl<'a> GroupTraces<'a> {
             _ => (Term::Sum(attribute), nonzero),
         };
         let product = self.add_factor(kind, cell, counts, differences);
-        Trace {
-            product,
-            count: nonzero.1[0],
-            reads_window: false,
-            is_formula: false,
-            reads_key: false,
-        }
+        Trace { product, ..Trace::from_cell(cell, nonzero.1[0]) }
     }
 
     fn add_factor(
@@ -200,8 +194,7 @@ impl ResultGroup<'_> {
         self.plan.masking_scans.is_some_and(|scans| scans.counts_nonzero)
     }
 
-    /// The same for the values other than 0, if `term` sums them and the plan counts them. Only
-    /// those with a patient key are known, so every other value counts.
+    /// The same for the values other than 0, if `term` sums them and the plan counts them.
     fn count_nonzero_values(
         &self,
         term: Term,
@@ -210,13 +203,9 @@ impl ResultGroup<'_> {
         let (Term::Sum(id) | Term::Average(id), true) = (term, self.counts_nonzero()) else {
             return None;
         };
-        let source = (filter_index, Quantity::PatientsWithNonzero(id));
-        let [keyed_count, nonzero_count] =
-            [(filter_index, Quantity::PatientsWithValue(id)), source]
-                .map(|source| self.totals.get_measure(source).total.sum as u64);
-        let zero_count = keyed_count.saturating_sub(nonzero_count);
-        let count = self.get_total(term, filter_index).non_null_count.saturating_sub(zero_count);
-        Some((count, self.bound_patients(source, count)))
+        let nonzero = self.totals.get_measure((filter_index, Quantity::NonzeroValues(id))).total;
+        let count = nonzero.non_null_count.min(self.get_total(term, filter_index).non_null_count);
+        Some((count, self.bound_patients((filter_index, Quantity::PatientsWithNonzero(id)), count)))
     }
 
     /// The same for the values of a histogram, which must count each value if it `omits_zeros`.

@@ -27,13 +27,22 @@ pub(super) struct Trace {
     pub is_formula: bool,
     /// Whether the value is a group's key, or is computed from the value of one.
     pub reads_key: bool,
+    /// Whether the value is a count of records or patients, or an outer sum of those.
+    is_count: bool,
 }
 
 impl Trace {
     /// Returns the trace of `cell`, if that is no function of counts and sums.
     pub fn from_cell(cell: &Cell, count: u64) -> Self {
         let product = Product::from_constant(cell.to_float().unwrap_or(0.0));
-        Self { product, count, reads_window: false, is_formula: false, reads_key: false }
+        Self {
+            product,
+            count,
+            reads_window: false,
+            is_formula: false,
+            reads_key: false,
+            is_count: false,
+        }
     }
 
     /// Traces `cell`, which is `weight` times the sum of `values`. Without a `weight`, it is another
@@ -58,6 +67,7 @@ impl Trace {
         let mut trace = Self::from_cell(cell, count);
         trace.reads_window = all.iter().any(|value| value.reads_window);
         trace.is_formula = all.iter().any(|value| value.is_formula);
+        trace.is_count = weight == Some(1.0) && all.iter().all(|value| value.is_count);
         let addends = Vec::from_iter(variable.iter().map(|value| &value.product));
         if let Some((product, remaining_count)) =
             weight.and_then(|weight| differences.add_total(&addends, weight))
@@ -144,6 +154,7 @@ pub(super) trait TermTraces {
             reads_window: traces().any(|trace| trace.reads_window),
             is_formula: true,
             reads_key,
+            is_count: false,
         }
     }
 
@@ -162,6 +173,40 @@ pub(super) trait TermTraces {
                     |it: &&Predicate<_>| self.get_values().evaluate_condition(it) == Ok(true);
                 let counts = operands.iter().filter(holds).map(|it| self.count_selection(it));
                 // The operand that reveals the least explains the result.
+                counts.max_by_key(|&count| (count == 0, count)).unwrap_or(0)
+            }
+        }
+    }
+
+    /// The same if `condition` fails.
+    fn count_rejection(&self, condition: &Predicate<HavingColumn>) -> u64 {
+        match condition {
+            Predicate::In(column, set) => match (self.count_selection(condition), *column) {
+                // A mask itself reveals that a count is below the threshold, and so below any higher bound.
+                (count @ 1.., HavingColumn::Difference(left, right)) => {
+                    let mut bounds = [(left, right, -1), (right, left, 1)].into_iter().filter_map(
+                        |(term, constant, sign): (_, _, i64)| {
+                            let is_bound = self.get_trace(term)?.is_count
+                                && matches!(constant, Term::Constant { .. })
+                                && !set.contains(&sign.into());
+                            let limit = self.get_cell(constant).to_float().filter(|_| is_bound)?;
+                            let is_inclusive = set.contains(&0.into());
+                            let bound =
+                                if is_inclusive { limit.ceil() } else { limit.floor() + 1.0 };
+                            (self.get_cell(term).to_float()? < bound).then_some(bound as u64)
+                        },
+                    );
+                    count.max(bounds.next().unwrap_or(0))
+                }
+                (count, _) => count,
+            },
+            Predicate::Or(operands) => {
+                find_least_count(operands.iter().map(|operand| self.count_rejection(operand)))
+            }
+            Predicate::And(operands) => {
+                let fails =
+                    |it: &&Predicate<_>| self.get_values().evaluate_condition(it) == Ok(false);
+                let counts = operands.iter().filter(fails).map(|it| self.count_rejection(it));
                 counts.max_by_key(|&count| (count == 0, count)).unwrap_or(0)
             }
         }

@@ -266,11 +266,40 @@ fn sum_rests_on_the_patients_whose_value_is_not_zero() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: zeros without a patient key count as contributions")]
-fn known_issue_mask_hides_a_sum_of_one_unkeyed_record_among_zeros() {
+fn mask_hides_a_sum_of_one_unkeyed_record_among_zeros() {
     let owner = Owner::new([(50, 0); 40].into_iter().chain([(50, 900)]));
-    let actual = owner.list_masking_counts("SELECT SUM(dispense_amount) FROM records");
-    assert_eq!(actual, [1], "known issue: zeros without a patient key count as contributions");
+    let outputs = "SUM(dispense_amount), AVG(dispense_amount), COUNT(dispense_amount), SUM(age)";
+    let actual = owner.list_masking_counts(&format!("SELECT {outputs} FROM records"));
+    assert_eq!(actual, [1, 1, 41, 41]);
+}
+
+#[test]
+fn mask_hides_which_count_a_small_group_has() {
+    let ages = [(20, 30), (30, 40), (40, 3)].into_iter();
+    let owner = Owner::new(ages.flat_map(|(age, count)| vec![(age, 100); count]));
+    let groups =
+        "SELECT age, COUNT(*) AS n, SUM(dispense_amount) AS paid FROM records GROUP BY age";
+    let is_masked = |sql: &str| (1..11).contains(&owner.list_masking_counts(sql)[0]);
+    for count in 2..=10 {
+        for sql in [
+            format!("SELECT COUNT(*) FROM ({groups}) t WHERE n = {count}"),
+            format!("SELECT SUM(n) FROM ({groups}) t WHERE {count} = n"),
+            format!("SELECT COUNT(*) FROM ({groups}) t WHERE age = 40 AND n >= {count}"),
+            format!("SELECT COUNT(*) FROM ({groups}) t WHERE n < {count}"),
+            format!("SELECT COUNT(*) FROM ({groups}) t WHERE paid > 100 * {count}"),
+            format!("SELECT SUM(n) FROM ({groups}) t WHERE age = 20 OR n = {count}"),
+            format!("SELECT COUNT(*) FILTER (WHERE n = {count}) FROM ({groups}) t"),
+            format!("SELECT COUNT(*) FROM ({groups} HAVING COUNT(*) = {count}) t"),
+            format!("SELECT COUNT(*) FROM (SELECT n FROM ({groups}) t WHERE n = {count}) u"),
+            format!("SELECT COUNT(NULLIF(n, {count})) FROM ({groups}) t WHERE age = 40"),
+        ] {
+            assert!(is_masked(&sql), "{sql}");
+        }
+    }
+    for condition in ["n = 11", "n > 10", "n >= 100", "age = 20 AND n = 4", "age = 99", "n = 0"] {
+        let sql = format!("SELECT COUNT(*) FROM ({groups}) t WHERE {condition}");
+        assert!(!is_masked(&sql), "{sql}");
+    }
 }
 
 #[test]
