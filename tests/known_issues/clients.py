@@ -1,6 +1,5 @@
 """Open bugs of the command line, the Python package and the proxy."""
 
-import json
 import re
 import signal
 import threading
@@ -14,51 +13,6 @@ from . import declare_issue
 from .network import COUNT_SQL, describe_result, poll_until
 
 BY_SEX_SQL = "SELECT sex, COUNT(*) AS n FROM records GROUP BY sex"
-
-
-@declare_issue(r"rows \[\[0\]\]")
-def known_issue_mask_hides_which_count_a_small_group_has(network, is_control):
-    """The outer count is masked for the group's count of 3, and 0 for every other small number."""
-    network.create()
-    network.ingest_rows("o0", [{"sex": sex} for sex in "F" * 30 + "M" * 40 + "U" * 3])
-    sql = f"SELECT COUNT(*) FROM ({BY_SEX_SQL}) t WHERE n = {3 if is_control else 4}"
-    rows = network.require_answer(sql, "--min-cell-count=11")["rows"]
-    return rows == [[None]], f"rows {rows}"
-
-
-@declare_issue(r"rows \[\[0\]\], warnings None")
-def known_issue_equality_with_a_long_code_warns_of_subcodes(network, is_control):
-    """Only ICD codes with three characters get the warning."""
-    network.create()
-    network.ingest_rows("o0", [{"diagnosis_code": "E11.65"}] * 100)
-    code = "E11" if is_control else "E11.6"
-    answer = network.require_answer(f"{COUNT_SQL} WHERE diagnosis_code = '{code}'")
-    warnings = answer.get("warnings")
-    return bool(warnings), f"rows {answer['rows']}, warnings {warnings}"
-
-
-@declare_issue(r"row counts \[0, 0, 0\]")
-def known_issue_catalog_literal_matches_its_rows(network, is_control):
-    """The translation drops every cast but regclass, and in SQLite no such text equals a number."""
-    records_condition = "attrelid = 'records'::regclass AND attisdropped = {}"
-    cases = [
-        (f"SELECT attname FROM pg_attribute WHERE {records_condition}", "'f'", "false"),
-        ("SELECT relname FROM pg_class WHERE relnamespace = {}", "'public'::regnamespace", "2200"),
-        ("SELECT attname FROM pg_attribute WHERE atttypid = {}", "'date'::regtype", "1082"),
-    ]
-    network.create(owner_count=0)
-    expected_counts, counts = [], []
-    with psycopg.connect(network.start_proxy(), autocommit=True) as connection:
-        for template, literal, control_literal in cases:
-            # A refusal is correct too.
-            with suppress(psycopg.errors.FeatureNotSupported):
-                sql = template.format(control_literal if is_control else literal)
-                counts.append(connection.execute(sql).rowcount)
-                expected_counts.append(
-                    connection.execute(template.format(control_literal)).rowcount
-                )
-    assert all(expected_counts), expected_counts
-    return counts == expected_counts, f"row counts {counts}, expected {expected_counts}"
 
 
 @declare_issue(r"grew by \d+ MiB")
@@ -143,25 +97,3 @@ def known_issue_certified_statement_of_a_group_can_be_saved(network, is_control)
             return False, f"UsageError: {error}"
     statements = [answer.sql for answer in vfq.verify(path, network.directory / "alice/trust.toml")]
     return statements == [COUNT_SQL], f"the file has {statements}"
-
-
-@declare_issue(r"values_changed True", on_request="needs a quiet machine")
-def known_issue_finalize_reports_no_change_of_nan(network, is_control):
-    """label_results compares cells with `ne`, for which NaN differs from itself."""
-    network.create(certifier_count=3, owner_count=2, period_seconds=10)
-    network.ingest_rows("o0", [{"diagnosis_code": "E11.9", "sex": "F"}] * 40)
-    network.ingest_rows("o1", [{"diagnosis_code": "I10", "sex": "F"}] * 40)
-    divisor = "COUNT(*) FILTER (WHERE sex = 'M')"
-    divisor = f"NULLIF({divisor}, 0)" if is_control else divisor
-    sql = (
-        f"SELECT COUNT(*) AS n, COUNT(*) FILTER (WHERE sex = 'U') / {divisor} AS rate "
-        "FROM records WHERE diagnosis_code LIKE 'E11%'"
-    )
-    flags = ["--min-coverage=0.4", "--grace-period-ms=5000", "--save-pending=answer.vfq"]
-    committed = network.require_answer(sql, *flags)
-    network.stop_processes("o1", signal_number=signal.SIGKILL)
-    result = network.run_as("alice", "finalize", "--timeout=30", "--format=json", "answer.vfq")
-    certified = json.loads(result.stdout)
-    assert [owner["reason"] for owner in certified["excluded"]] == ["uncertified"]
-    assert certified["rows"] == committed["rows"]
-    return not certified["values_changed"], f"values_changed {certified['values_changed']}"

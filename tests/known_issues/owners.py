@@ -5,21 +5,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from . import declare_issue
-from .network import describe_result, poll_until
-
-
-@declare_issue(r"exit code 2: .*patient_id=004417")
-def known_issue_error_omits_a_patient_identifier_in_a_path(network, is_control):
-    """The error names the file, whose directory holds the value of a partition column."""
-    network.create()
-    network.run_as("o0", "owner", "announce", "patient_id")
-    if is_control:
-        network.write_file("export/part.csv", "patient_id,service_date\n004417,2026-02-30\n")
-    else:
-        network.write_file("export/patient_id=004417/part.csv", "service_date\n2026-02-30\n")
-    result = network.run_as("o0", "owner", "ingest", "export", check=False)
-    assert result.returncode == 2, describe_result(result)
-    return "004417" not in result.stderr, describe_result(result)
+from .network import poll_until
 
 
 @declare_issue(r"ingest has exit code None", on_request="slow")

@@ -41,29 +41,6 @@ def check_study(network, statements, is_divided, timeout_seconds):
     return result.returncode == 0, describe_result(result)
 
 
-@declare_issue(r"^0 outputs")
-def known_issue_study_marks_rows_that_are_the_claim_of_their_owner(network, is_control):
-    """describe_assurance omits the claimants for a pending or Committed file."""
-    sql = "SELECT owner_id, COUNT(DISTINCT patient_id) AS patients FROM records GROUP BY owner_id"
-    network.create(owner_count=3)
-    for name, patient_count in [("o0", 1000), ("o1", 20), ("o2", 20)]:
-        network.run_as(name, "owner", "announce", "patient_id")
-        rows = [{"patient_id": f"P{index}", "sex": "F"} for index in range(patient_count)]
-        network.ingest_rows(name, rows)
-    network.create_pin()
-    assert network.require_answer(sql, "--pin=study")["claimed_rows"] == [1, 2]
-    if is_control:
-        results = [network.run_as("alice", "query", "--pin=study", "--format=csv", sql)]
-    else:
-        results = [network.run_study([sql], "results", 120)]
-        flags = ["--trust=alice/trust.toml", "--format=csv"]
-        results.append(network.run_command("verify", *flags, "results/study.vfq"))
-    texts = [result.stdout + result.stderr for result in results]
-    texts += [path.read_text() for path in network.directory.glob("results/*.csv")]
-    marked_count = sum("own claim" in text for text in texts)
-    return marked_count > 0, f"{marked_count} outputs have 'own claim'"
-
-
 @declare_issue(r"exit code 5", on_request="slow")
 def known_issue_study_resumes_after_its_period_has_expired(network, is_control):
     """A resumed study reuses results of a period whose attestations the registry refuses."""

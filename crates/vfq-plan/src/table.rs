@@ -40,3 +40,39 @@ pub struct ResultRow {
     #[serde(skip)]
     pub owner: Option<OwnerId>,
 }
+
+impl ResultTable {
+    /// Returns whether `other`, which has the same columns, has the same values. NaN equals itself.
+    pub fn has_same_cells(&self, other: &Self) -> bool {
+        let is_same = |(left, right): (&Cell, &Cell)| {
+            left == right || left.compare(right).is_some_and(|order| order.is_eq())
+        };
+        let mut rows = self.rows.iter().zip(&other.rows);
+        self.rows.len() == other.rows.len()
+            && rows.all(|(left, right)| left.cells.iter().zip(&right.cells).all(is_same))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nan_is_no_change_of_a_table() {
+        let build_table = |values: &[f64]| {
+            let rows = values.iter().map(|&value| ResultRow {
+                cells: vec![Cell::Null, Cell::Float(value)],
+                record_counts: Vec::new(),
+                selection_count: 0,
+                group_count: 0,
+                owner: None,
+            });
+            ResultTable { columns: Vec::new(), rows: rows.collect(), unkeyed_row_count: None }
+        };
+        let table = build_table(&[f64::NAN, 1.0]);
+        assert!(table.has_same_cells(&build_table(&[f64::NAN, 1.0])));
+        for values in [&[0.0, 1.0][..], &[f64::NAN, 2.0], &[f64::NAN]] {
+            assert!(!table.has_same_cells(&build_table(values)), "{values:?}");
+        }
+    }
+}

@@ -89,7 +89,7 @@ impl Report {
         if let Some(finality) = self.finality {
             let claim =
                 "the log holds these contributions, and only the analyst vouches for their origin";
-            return match finality {
+            let mut lines = match finality {
                 Finality::Certified => vec![
                     "three certifiers attest that each included owner's contribution matches its rows".into(),
                 ],
@@ -98,10 +98,10 @@ impl Report {
                     vec![claim.into(), format!("it stays Committed, because {reason}")]
                 }
             };
+            lines.extend(self.describe_claims());
+            return lines;
         }
         let percentage = (self.max_unproved_share * 1e8).round() / 1e6;
-        let claimants = self.table.iter().flat_map(|table| &table.claimants);
-        let claimants = Vec::from_iter(claimants.map(|owner| owner.0));
         let subject = match (self.is_grouped_by_owner, self.has_outer_select) {
             (true, _) => "a total over owners",
             (false, true) => "a value of the innermost SELECT",
@@ -120,15 +120,21 @@ impl Report {
                 )
             },
         ];
-        if !claimants.is_empty() {
-            let ids = format_ids(&claimants);
-            lines.push(if self.has_outer_select {
-                format!("no bound applies to the result, which uses each of these owners' {CLAIM_LABEL}: {ids}")
-            } else {
-                format!("each row of these owners is only its owner's {CLAIM_LABEL}: {ids}")
-            });
-        }
+        lines.extend(self.describe_claims());
         lines
+    }
+
+    /// Names the owners whose own claims the table shows, if there are any.
+    fn describe_claims(&self) -> Option<String> {
+        let claimants = &self.table.as_ref().filter(|table| !table.claimants.is_empty())?.claimants;
+        let ids = format_ids(&Vec::from_iter(claimants.iter().map(|owner| owner.0)));
+        Some(if self.has_outer_select {
+            format!(
+                "no bound applies to the result, which uses each of these owners' {CLAIM_LABEL}: {ids}"
+            )
+        } else {
+            format!("each row of these owners is only its owner's {CLAIM_LABEL}: {ids}")
+        })
     }
 
     /// Returns nothing unless an included owner has retracted rows in the last day.

@@ -11,8 +11,11 @@ use vfq_plan::query::{
     ColumnUse, Formula, HavingColumn, Operation, OuterColumn, Query, QueryColumn, ScalarFunction,
     Term,
 };
+use vfq_plan::table::Cell;
 use vfq_verify::VerifiedState;
 use vfq_verify::answer::StatementSummary;
+
+use crate::ReportTable;
 
 /// The most codes that one warning names.
 const MAX_NAMED_CODES: usize = 20;
@@ -24,7 +27,7 @@ const ATC_SUBSTANCE_LENGTH: usize = 7;
 /// Returns the warnings that follow from the text of `statement`, which was answered at `state`.
 pub(crate) fn list_warnings(statement: &StatementSummary, state: &VerifiedState) -> Vec<String> {
     let (query, plan) = (&statement.query, &statement.statement.plan);
-    let mut warnings = list_code_warnings(query, state.state().catalog().attributes());
+    let mut warnings = list_code_warnings(query, state.state().catalog().attributes(), false);
     // This release answers only in the current format, so an earlier release has shown this answer.
     if state.current_catalog().format_version() < FormatVersion::V5 {
         let corrections = list_corrections(query, plan, state.state()).into_iter();
@@ -34,9 +37,31 @@ pub(crate) fn list_warnings(statement: &StatementSummary, state: &VerifiedState)
     warnings
 }
 
+/// Returns the further warnings for a `table` that has no row, or shows a 0 or a NULL. A code that
+/// matches no record is often the parent of the recorded ones.
+pub(crate) fn list_empty_result_warnings(
+    query: &Query,
+    schema: &[Attribute],
+    table: &ReportTable,
+) -> Vec<String> {
+    let is_empty = |cell: &&Cell| matches!(cell, Cell::Null | Cell::Integer(0));
+    let empty_count = table.rows.iter().flatten().filter(is_empty).count();
+    if !table.rows.is_empty() && empty_count == table.masked_cells().len() {
+        return Vec::new();
+    }
+    let earlier = list_code_warnings(query, schema, false);
+    let warnings = list_code_warnings(query, schema, true).into_iter();
+    warnings.filter(|warning| !earlier.contains(warning)).collect()
+}
+
 /// Returns a warning for each attribute in which a condition of `query` treats a code differently
-/// from its subcodes, as `= 'E11'` and `BETWEEN 'J09' AND 'J18'` do.
-fn list_code_warnings(query: &Query, schema: &[Attribute]) -> Vec<String> {
+/// from its subcodes, as `= 'E11'` and `BETWEEN 'J09' AND 'J18'` do. With `includes_long_codes`,
+/// so does `= 'E11.6'`.
+fn list_code_warnings(
+    query: &Query,
+    schema: &[Attribute],
+    includes_long_codes: bool,
+) -> Vec<String> {
     let mut codes = BTreeMap::<_, BTreeSet<String>>::new();
     let mut check_set = |column: QueryColumn, set: &ValueSet| {
         if let Some(attribute) = column
@@ -45,7 +70,7 @@ fn list_code_warnings(query: &Query, schema: &[Attribute]) -> Vec<String> {
             .map(|id| &schema[id.index()])
             && let ValueType::Code { system, max_length } = attribute.value_type
         {
-            for code in list_split_codes(set, system, max_length.into()) {
+            for code in list_split_codes(set, system, max_length.into(), includes_long_codes) {
                 codes.entry(&attribute.name).or_default().insert(code.to_owned());
             }
         }
@@ -98,6 +123,7 @@ fn list_split_codes(
     set: &ValueSet,
     system: CodeSystem,
     max_length: usize,
+    includes_long_codes: bool,
 ) -> impl Iterator<Item = &str> {
     let get_text = |index: usize| set.boundaries().get(index)?.as_text();
     (0..set.boundaries().len()).filter_map(move |index| {
@@ -109,7 +135,9 @@ fn list_split_codes(
             CodeSystem::Atc => code.len() < ATC_SUBSTANCE_LENGTH,
             // Only a list of codes could tell `E11.6`, which has subcodes, from `E11.9`. The end of
             // a range is suspect either way.
-            CodeSystem::Icd10 => code.len() <= ICD_CATEGORY_LENGTH || !is_single,
+            CodeSystem::Icd10 => {
+                code.len() <= ICD_CATEGORY_LENGTH || !is_single || includes_long_codes
+            }
         };
         let names_subcode = get_text(index + 1).is_some_and(|next| next.starts_with(code));
         (has_subcodes && !names_subcode && (1..max_length).contains(&code.len())).then_some(code)
@@ -137,7 +165,7 @@ mod tests {
 
     fn list_clause_warnings(clauses: &str) -> Vec<String> {
         let (sql, schema) = (format!("SELECT COUNT(*) {clauses}"), build_base_schema());
-        list_code_warnings(&vfq_sql::parse_query(&sql, &schema).unwrap(), &schema)
+        list_code_warnings(&vfq_sql::parse_query(&sql, &schema).unwrap(), &schema, false)
     }
 
     #[test]

@@ -1,11 +1,39 @@
 //! Errors without the text of the data file, for logs, or without its patient identifiers.
 
+use std::path::Path;
+
+use vfq_core::schema::PATIENT_KEY_NAME;
+
 use super::{ColumnError, IngestError, ValueError};
 use crate::columns::is_similar_name;
 use crate::totals_labels::is_totals_phrase;
 
 /// Replaces the text of a data file in a redacted error.
 pub(crate) const REDACTED_TEXT: &str = "<not logged>";
+
+/// The last words of the names of partition columns whose values are periods.
+const PERIOD_WORDS: [&str; 10] =
+    ["year", "quarter", "month", "week", "day", "date", "dt", "ds", "hour", "time"];
+
+/// Replaces each value of a component `NAME=VALUE` of `path` that may be a patient identifier. Any
+/// column can be mapped to the key, so that is every value with a digit, except that of a period.
+pub(crate) fn redact_path(path: &str) -> String {
+    let components = path.split('/').map(|component| {
+        let Some((name, value)) = component.split_once('=') else { return component.to_owned() };
+        let is_period = PERIOD_WORDS.iter().any(|word| name.to_lowercase().ends_with(word));
+        if !is_similar_name(name, PATIENT_KEY_NAME)
+            && (is_period || !value.contains(char::is_numeric))
+        {
+            return component.to_owned();
+        }
+        let extension = Path::new(value).extension().and_then(|extension| extension.to_str());
+        match extension.filter(|extension| extension.chars().all(char::is_alphabetic)) {
+            Some(extension) => format!("{name}={REDACTED_TEXT}.{extension}"),
+            None => format!("{name}={REDACTED_TEXT}"),
+        }
+    });
+    Vec::from_iter(components).join("/")
+}
 
 impl IngestError {
     /// Removes what may be a patient identifier from the error of a file whose identifiers are in

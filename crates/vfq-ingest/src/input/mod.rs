@@ -11,7 +11,7 @@ mod table_logs;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use glob::Pattern;
 use rayon::prelude::*;
@@ -27,6 +27,7 @@ use self::identity::{PartitionValues, combine_ids};
 pub use self::locations::RecordLocations;
 pub use self::table_logs::check_table_logs;
 use crate::columns::find_matches;
+use crate::error::redaction::redact_path;
 use crate::error::{ColumnError, IngestError};
 use crate::key_secret::KeySecret;
 use crate::notice::{Notice, Notices};
@@ -93,7 +94,7 @@ struct BufferedFile {
 impl InputError {
     /// Attributes `cause` to the file or directory `name`.
     pub fn new(name: impl ToString, cause: impl Into<IngestError>) -> Self {
-        Self { name: name.to_string(), cause: cause.into() }
+        Self { name: redact_path(&name.to_string()), cause: cause.into() }
     }
 }
 
@@ -119,7 +120,14 @@ impl LoadInput {
             let absolute_path = file.get_metadata().and_then(|_| std::path::absolute(path).ok());
             absolute_names.push(DataFile::format_name(absolute_path.as_ref().unwrap_or(path)));
         }
-        let names = Vec::from_iter(paths.iter().map(|path| DataFile::format_name(Path::new(path))));
+        let has_several_files = files.len() > 1;
+        for (number, file) in (1..).zip(&mut files) {
+            let name = redact_path(&file.name);
+            let needs_number = has_several_files && name != file.name;
+            file.name = if needs_number { format!("file {number}, {name}") } else { name };
+        }
+        let names =
+            Vec::from_iter(paths.iter().map(|path| redact_path(&DataFile::format_name(path))));
         let (name, absolute_name) = (summarize_names(&names), summarize_names(&absolute_names));
         Ok(Self { name, absolute_name, files, empty_files })
     }

@@ -136,7 +136,7 @@ impl StudyCommand {
         for (number, report) in (1..).zip(reports) {
             let mut notes = report.warnings.clone();
             match report.assurance {
-                Assurance::Committed => notes.extend(report.describe_assurance().pop()),
+                Assurance::Committed => notes.extend(report.describe_assurance()),
                 _ => certified_count += 1,
             }
             notes

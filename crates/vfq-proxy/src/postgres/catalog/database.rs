@@ -12,6 +12,7 @@ use vfq_core::schema::Attribute;
 use vfq_plan::table::CellType;
 
 use crate::postgres::results::{NUMERIC_PRECISION, encode_numeric_modifier};
+use crate::postgres::settings::parse_flag;
 use crate::postgres::types::{ScalarType, WireType};
 
 /// The most instructions of SQLite's virtual machine in one query, which take about 50 ms.
@@ -21,6 +22,8 @@ const MAX_TEXT_BYTES: i32 = 4_096;
 /// The OIDs of `records`, which `schema.sql` repeats, and of the catalogs that describe it.
 const TABLE_OIDS: [(&str, i64); 4] =
     [("records", 16_384), ("pg_attribute", 1_249), ("pg_class", 1_259), ("pg_namespace", 2_615)];
+/// The OIDs of the schemas, which `schema.sql` repeats.
+const NAMESPACE_OIDS: [(&str, i64); 2] = [("pg_catalog", 11), ("public", 2_200)];
 
 /// What the catalogs describe.
 pub struct CatalogContent {
@@ -114,11 +117,25 @@ fn define_functions(database: &Connection, descriptions: Vec<String>) -> Result<
         let index = (call.get::<u32>(1)? as usize).wrapping_sub(1);
         Ok(descriptions.get(index).cloned())
     })?;
-    database.create_scalar_function("to_regclass", 1, flags, |call| {
-        let Value::Text(text) = call.get(0)? else { return call.get::<Value>(0) };
-        let name = text.rsplit('.').next().unwrap_or_default().trim_matches('"');
-        let oid = TABLE_OIDS.iter().find(|(other, _)| *other == name).map(|&(_, oid)| oid);
-        Ok(oid.or(text.parse().ok()).into())
+    let (tables, namespaces): (&[_], &[_]) = (&TABLE_OIDS, &NAMESPACE_OIDS);
+    for (function, oids) in [("to_regclass", tables), ("to_regnamespace", namespaces)] {
+        define_reference_cast(database, function, move |name| {
+            oids.iter().find(|entry| entry.0 == name).map(|entry| entry.1)
+        })?;
+        database.create_scalar_function(&*format!("{function}_name"), 1, flags, move |call| {
+            Ok(call.get::<Option<i64>>(0)?.map(|oid| {
+                let name = oids.iter().find(|entry| entry.1 == oid);
+                name.map_or(oid.to_string(), |entry| entry.0.to_owned())
+            }))
+        })?;
+    }
+    define_reference_cast(database, "to_regtype", find_type_oid)?;
+    // Returns the first later argument that spells the boolean, or else a text on the right side of all.
+    database.create_scalar_function("spell_boolean", -1, flags, |call| {
+        let Value::Integer(number @ (0 | 1)) = call.get(0)? else { return call.get::<Value>(0) };
+        let mut words = (1..call.len()).filter_map(|index| call.get::<String>(index).ok());
+        let word = words.find(|word| parse_flag(word) == Some(number == 1));
+        Ok(word.unwrap_or_else(|| if number == 1 { "~" } else { "" }.to_owned()).into())
     })?;
     database.create_scalar_function("regexp", 2, flags, |call| {
         let [pattern, text] = [call.get::<Option<String>>(0)?, call.get(1)?];
@@ -126,6 +143,37 @@ fn define_functions(database: &Connection, descriptions: Vec<String>) -> Result<
         let regex = Regex::new(&pattern).map_err(|error| Error::UserFunctionError(error.into()))?;
         Ok(Some(regex.is_match(&text)))
     })
+}
+
+/// Defines `function`, which returns the OID of a name, a number itself, or NULL.
+fn define_reference_cast(
+    database: &Connection,
+    function: &str,
+    find_oid: impl Fn(&str) -> Option<i64> + Send + 'static,
+) -> Result<()> {
+    database.create_scalar_function(function, 1, FunctionFlags::default(), move |call| {
+        let Value::Text(text) = call.get(0)? else { return call.get::<Value>(0) };
+        let name = text.rsplit('.').next().unwrap_or_default().trim();
+        let name =
+            if name.starts_with('"') { name.trim_matches('"').into() } else { name.to_lowercase() };
+        Ok(find_oid(&name).or(text.parse().ok()).into())
+    })
+}
+
+fn find_type_oid(name: &str) -> Option<i64> {
+    let name = match name {
+        "smallint" => "int2",
+        "int" | "integer" => "int4",
+        "real" => "float4",
+        "float" | "double precision" => "float8",
+        "decimal" => "numeric",
+        "character varying" => "varchar",
+        _ => name,
+    };
+    let has_name = |&(wire_type, oid): &(WireType, u32)| {
+        wire_type.to_string() == name || format_type(oid, -1) == name
+    };
+    WireType::list_types().find(has_name).map(|(_, oid)| oid.into())
 }
 
 fn describe_attribute(attribute: &Attribute) -> String {

@@ -5,6 +5,7 @@
 mod array_types;
 mod database;
 mod empty_catalogs;
+mod literals;
 mod syntax;
 mod translation;
 
@@ -145,8 +146,29 @@ mod tests {
     }
 
     #[test]
+    fn catalog_literal_matches_its_rows() {
+        for (condition, expected_count) in [
+            ("relhasindex = 'f' AND 'FALSE' = relhasrules AND relispartition <> 't'", 1),
+            ("relhasindex = 't' OR relhasindex IN ('true', 'on') OR relhasindex >= 'yes'", 0),
+            ("relhasindex = ANY (ARRAY['t', 'f']) AND relhasindex = 'off'::boolean", 1),
+            ("CASE relhasindex WHEN 'f' THEN true ELSE false END", 1),
+            ("relkind = 'f' OR relkind IN ('f', 't')", 0),
+            ("relnamespace = 'public'::regnamespace", 1),
+            ("relnamespace = 'pg_catalog'::regnamespace", 0),
+            ("relnamespace::regnamespace::text = 'public' AND oid::regclass::text = 'records'", 1),
+            ("1082 = 'DATE'::regtype AND 20 = 'bigint'::pg_catalog.regtype", 1),
+        ] {
+            let rows = fetch_rows(&format!("SELECT relname FROM pg_class WHERE {condition}"));
+            assert_eq!(rows.unwrap().len(), expected_count, "{condition}");
+        }
+        let sql = "SELECT atttypid::regtype FROM pg_attribute WHERE attname = 'service_date'";
+        assert_eq!(fetch_rows(sql).unwrap(), ["date"]);
+    }
+
+    #[test]
     fn refuses_what_it_cannot_answer() {
         for (sql, expected) in [
+            ("SELECT 1 FROM pg_class WHERE relowner = 'vfq'::regrole", "to_regrole"),
             ("SELECT * FROM pg_stat_activity", "no such table: pg_stat_activity"),
             ("SELECT \"relfoo\" FROM pg_class", "no such column"),
             ("SELECT zeroblob(1 << 29) FROM pg_class", "too big"),

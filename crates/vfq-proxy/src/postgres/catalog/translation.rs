@@ -4,16 +4,25 @@ use std::convert::Infallible;
 use std::ops::ControlFlow;
 
 use sqlparser::ast::{
-    BinaryOperator, Expr, Ident, ObjectName, Query, SelectItem, UnaryOperator, Value, VisitMut,
-    VisitorMut,
+    BinaryOperator, Expr, Ident, ObjectName, Query, SelectItem, SetExpr, UnaryOperator, Value,
+    VisitMut, VisitorMut,
 };
 use vfq_plan::table::CellType;
 
 use super::empty_catalogs::simplify_empty_selects;
+use super::literals::{format_reference_name, translate_boolean_test, translate_cast};
 use super::syntax::{get_base_name, parse_expression};
 
 pub(super) fn translate_query(query: &mut Query) {
     let ControlFlow::Continue(()) = VisitMut::visit(query, &mut Translator);
+    let SetExpr::Select(select) = &mut *query.body else { return };
+    for item in &mut select.projection {
+        if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item
+            && let Some(name) = format_reference_name(expr).and_then(|it| parse_expression(&it))
+        {
+            *expr = name;
+        }
+    }
 }
 
 /// Returns the type of each output of `query` that its expression shows.
@@ -64,6 +73,7 @@ impl VisitorMut for Translator {
         if let Some(replacement) = translate_expression(expr) {
             *expr = replacement;
         }
+        translate_boolean_test(expr);
         ControlFlow::Continue(())
     }
 }
@@ -72,13 +82,7 @@ impl VisitorMut for Translator {
 fn translate_expression(expr: &mut Expr) -> Option<Expr> {
     let text = match expr {
         Expr::Collate { expr, .. } => expr.to_string(),
-        Expr::Cast { expr, data_type, .. }
-            if data_type.to_string().to_lowercase().ends_with("regclass") =>
-        {
-            format!("to_regclass({expr})")
-        }
-        // SQLite converts a value to the type of the column that it is compared with.
-        Expr::Cast { expr, .. } => format!("({expr})"),
+        Expr::Cast { expr, data_type, .. } => translate_cast(expr, data_type),
         Expr::Value(literal) => {
             if let Value::EscapedStringLiteral(text) = &literal.value {
                 literal.value = Value::SingleQuotedString(text.clone());

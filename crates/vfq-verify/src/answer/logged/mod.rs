@@ -253,11 +253,9 @@ fn label_results(
     for (index, statement) in summary.statements.iter_mut().enumerate() {
         statement.finality = Some(finality);
         statement.has_changed = pending.as_ref().is_some_and(|pending| {
-            pending.as_ref().is_none_or(|pending| {
-                let [before, after] = [&pending.tables[index], &tables[index]]
-                    .map(|table| table.rows.iter().map(|row| &row.cells));
-                before.ne(after)
-            })
+            pending
+                .as_ref()
+                .is_none_or(|pending| !pending.tables[index].has_same_cells(&tables[index]))
         });
         if statement.basis == Basis::OnDemand && share < PROVE_NONE {
             statement.basis = Basis::OnDemandBounded;

@@ -1,0 +1,49 @@
+"""Messages and reports name what a reader needs to know, and omit what is confidential."""
+
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+import pytest
+from known_issues.network import COUNT_SQL, Network, describe_result
+
+
+@pytest.fixture
+def network():
+    with TemporaryDirectory(prefix="vfq-") as directory, Network(Path(directory)) as network:
+        yield network
+
+
+def test_equality_with_a_long_code_warns_of_subcodes(network):
+    network.create()
+    network.ingest_rows("o0", [{"diagnosis_code": "E11.65"}] * 100)
+    answer = network.require_answer(f"{COUNT_SQL} WHERE diagnosis_code = 'E11.6'")
+    assert answer["rows"] == [[0]] and "subcodes of E11.6" in answer["warnings"][0]
+    assert "warnings" not in network.require_answer(f"{COUNT_SQL} WHERE diagnosis_code = 'E11.65'")
+
+
+def test_error_omits_a_patient_identifier_in_a_path(network):
+    network.create()
+    network.run_as("o0", "owner", "announce", "patient_id")
+    for column in ("patient_id", "mrn"):
+        for patient, day in [("004416", 20), ("004417", 30)]:
+            path = f"by_{column}/year=2026/{column}={patient}/part.csv"
+            network.write_file(path, f"service_date\n2026-02-{day}\n")
+        for path in (f"by_{column}", f"by_{column}/year=2026/{column}=004417"):
+            flags = [f"--map=patient_id={column}", "--map=service_date=service_date"]
+            result = network.run_as("o0", "owner", "ingest", *flags, path, check=False)
+            assert result.returncode == 2 and "2026-02-30" in result.stderr, describe_result(result)
+            assert "00441" not in result.stderr and "year=2026" in result.stderr
+            assert ("file 2, " in result.stderr) == (path == f"by_{column}")
+
+
+def test_study_marks_rows_that_are_the_claim_of_their_owner(network):
+    sql = "SELECT owner_id, COUNT(DISTINCT patient_id) AS patients FROM records GROUP BY owner_id"
+    network.create(owner_count=3)
+    for name, patient_count in [("o0", 1000), ("o1", 20), ("o2", 20)]:
+        network.run_as(name, "owner", "announce", "patient_id")
+        rows = [{"patient_id": f"P{index}", "sex": "F"} for index in range(patient_count)]
+        network.ingest_rows(name, rows)
+    network.create_pin()
+    assert "own claim" in network.run_study([sql], "results", 120).stderr
+    flags = ["--trust=alice/trust.toml", "--format=csv"]
+    assert "own claim" in network.run_command("verify", *flags, "results/study.vfq").stderr
