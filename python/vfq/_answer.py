@@ -132,7 +132,7 @@ class Answer(Report):
         the same owners.
 
         Args:
-            timeout: In seconds. The default ends five minutes and one period after the query.
+            timeout: In seconds. The default lasts until the owners' deadline, four periods after the query.
             on_progress: Called on this thread while attestations arrive.
 
         Raises:

@@ -27,6 +27,12 @@ pub const MAX_EXCEPTION_COUNT: usize = 2_048;
 /// The registry clock before a round's entry, divided by the network's `period_ms`.
 pub type PeriodNumber = u64;
 
+/// Returns the time from the end of a period of `period_ms` to its deadline: three periods, and at
+/// least 30 s.
+pub fn compute_deadline_delay_ms(period_ms: u64) -> u64 {
+    period_ms.saturating_mul(3).max(30_000)
+}
+
 /// States that each covered result of `owners` is exact, in every entry that [`Self::covers_entry`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attestation {

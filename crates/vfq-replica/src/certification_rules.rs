@@ -12,7 +12,7 @@ use std::sync::{Arc, OnceLock};
 use serde::{Deserialize, Serialize};
 use vfq_core::attestation::{
     Attestation, CERTIFIERS_PER_OWNER, MAX_EXCEPTION_COUNT, PeriodNumber,
-    REQUIRED_ATTESTATION_COUNT,
+    REQUIRED_ATTESTATION_COUNT, compute_deadline_delay_ms,
 };
 use vfq_core::hash::{Hash, hash_value};
 use vfq_core::ids::{MemberId, OwnerId};
@@ -25,10 +25,6 @@ use self::reports::Reports;
 use crate::error::check_limit;
 use crate::{Admission, Rejection, Replica};
 
-/// The periods between the end of a period and its deadline.
-const DEADLINE_PERIOD_COUNT: u64 = 3;
-/// The least time between the end of a period and its deadline.
-const MIN_DEADLINE_DELAY_MS: u64 = 30_000;
 /// The latest attestations of each certifier that [`Replica::find_attestations`] knows.
 const INDEXED_ATTESTATION_COUNT: usize = 8_192;
 
@@ -160,8 +156,7 @@ impl Replica {
 
     /// Returns the time from the end of a period to its deadline.
     pub fn get_deadline_delay_ms(&self) -> u64 {
-        let period_ms = self.catalog().limits().period_ms;
-        period_ms.saturating_mul(DEADLINE_PERIOD_COUNT).max(MIN_DEADLINE_DELAY_MS)
+        compute_deadline_delay_ms(self.catalog().limits().period_ms)
     }
 
     /// Returns the registry clock at `multiple` times the deadline's delay after `period`.

@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep_until, timeout};
-use vfq_core::attestation::LoggedAttestation;
+use vfq_core::attestation::{LoggedAttestation, compute_deadline_delay_ms};
 use vfq_core::ids::OwnerId;
 use vfq_core::round::RoundId;
 use vfq_core::state::{Catalog, OwnerStatus};
 use vfq_files::FileError;
 use vfq_protocol::certification::MAX_ATTESTED_ROUNDS;
 use vfq_verify::answer::logged::{Certification, CountedEntry, LoggedAnswer, LoggedGroup};
-use vfq_verify::answer::{Finality, ReportedReason};
+use vfq_verify::answer::{Finality, ReportedReason, list_overdue_owners};
 use vfq_verify::{VerifiedCheckpoint, VerifiedState};
 
 use super::log_proofs::Attestations;
@@ -23,8 +23,8 @@ use crate::{
     Answer, ErrorKind, Progress, ProgressCallback, QueryError, Session, verify_saved_answer,
 };
 
-/// The default time that owners and certifiers get after a period of the network's length.
-const PROVING_TIME: Duration = Duration::from_secs(300);
+/// The least default time that owners and certifiers get after a period, however near its deadline.
+const MIN_PROVING_TIME: Duration = Duration::from_secs(300);
 /// The requests for attestations in one period, unless that would be over one in a second.
 const POLLS_PER_PERIOD: u32 = 120;
 const MIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -47,7 +47,8 @@ impl Session {
     ///
     /// After `timeout`, the owners without attestations are excluded, **which can change the
     /// values**. At a pin, this fails instead, and the row proofs of overdue owners replace their
-    /// attestations. The default ends five minutes and one period after the answer's checkpoint.
+    /// attestations. The default lasts until the owners' deadline: four periods after the answer's
+    /// checkpoint, and at least one period and five minutes.
     pub async fn finalize_answer(
         &self,
         answer: &Answer,
@@ -60,7 +61,12 @@ impl Session {
         };
         let accepted = self.accept_logged_answer(logged.clone(), answer).await;
         let (pending, entries) = accepted.map_err(convert_error)?;
-        let timeout = timeout.unwrap_or_else(|| compute_default_timeout(state, &self.state()));
+        let timeout = timeout.unwrap_or_else(|| {
+            let current = self.state();
+            let age_ms =
+                current.catalog().clock_ms().saturating_sub(state.current_catalog().clock_ms());
+            compute_default_timeout(current.catalog().limits().period_ms, age_ms)
+        });
         let owners = BTreeSet::from_iter(entries.iter().flat_map(|entry| &entry.owners));
         let mut search = Search::new(self, &logged, state.current_catalog(), &entries)?;
         let report_progress = |uncertified_count| {
@@ -74,10 +80,8 @@ impl Session {
         let Certification { used_indexes, mut uncertified, excepted_indexes, .. } = certification;
         let mut overdue = BTreeSet::new();
         if logged.pin.is_some() && !uncertified.is_empty() {
-            let current = self.get_recent_state().await?;
-            (overdue, uncertified) = uncertified.into_iter().partition(|&owner| {
-                get_status(&current, owner) == Some(OwnerStatus::CertificateOverdue)
-            });
+            overdue = &list_overdue_owners(&self.get_recent_state().await?) & &uncertified;
+            uncertified = &uncertified - &overdue;
         }
         if !excepted_indexes.is_empty() {
             let excepted = entries.iter().filter(|entry| excepted_indexes.contains(&entry.index));
@@ -258,13 +262,15 @@ impl<'a> Search<'a> {
 
     async fn is_exhausted(&self) -> bool {
         let Certification { uncertified, has_final_exception, .. } = &self.certification;
-        let is_settled = |state: &VerifiedState, owner: OwnerId| match get_status(state, owner) {
-            Some(OwnerStatus::Suspended | OwnerStatus::Revoked) => true,
-            status => self.is_pinned && status == Some(OwnerStatus::CertificateOverdue),
+        let are_settled = |state: VerifiedState| {
+            let overdue =
+                if self.is_pinned { list_overdue_owners(&state) } else { BTreeSet::new() };
+            uncertified.difference(&overdue).all(|owner| {
+                let status = state.owner_summaries().get(owner.index()).map(|it| it.status);
+                matches!(status, Some(OwnerStatus::Suspended | OwnerStatus::Revoked))
+            })
         };
-        *has_final_exception
-            || (self.session.get_recent_state().await)
-                .is_ok_and(|state| uncertified.iter().all(|&owner| is_settled(&state, owner)))
+        *has_final_exception || self.session.get_recent_state().await.is_ok_and(are_settled)
     }
 }
 
@@ -282,17 +288,28 @@ fn mark_certified(logged: &mut LoggedAnswer, answer: &Answer, uncertified: &BTre
     }
 }
 
-fn get_status(state: &VerifiedState, owner: OwnerId) -> Option<OwnerStatus> {
-    Some(state.owner_summaries().get(owner.index())?.status)
-}
-
 fn get_period_length(catalog: &Catalog) -> Duration {
     Duration::from_millis(catalog.limits().period_ms)
 }
 
-/// Returns what remains at `current` of the time that an answer at `state` gets.
-fn compute_default_timeout(state: &VerifiedState, current: &VerifiedState) -> Duration {
-    let age_ms = current.catalog().clock_ms().saturating_sub(state.current_catalog().clock_ms());
-    (get_period_length(current.catalog()) + PROVING_TIME)
-        .saturating_sub(Duration::from_millis(age_ms))
+/// Returns the remaining time of an answer that is `age_ms` old. Its period ends at most `period_ms`
+/// after it, and the registry blames no owner before that period's deadline.
+fn compute_default_timeout(period_ms: u64, age_ms: u64) -> Duration {
+    let proving_time =
+        Duration::from_millis(compute_deadline_delay_ms(period_ms)).max(MIN_PROVING_TIME);
+    (Duration::from_millis(period_ms) + proving_time).saturating_sub(Duration::from_millis(age_ms))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn default_timeout_lasts_until_the_deadline_of_an_answer_at_the_start_of_its_period() {
+        let get_seconds = |(period, age): (u64, u64)| {
+            compute_default_timeout(1_000 * period, 1_000 * age).as_secs()
+        };
+        let cases = [(600, 0), (600, 900), (600, 3_000), (2, 0)];
+        assert_eq!(cases.map(get_seconds), [2_400, 1_500, 0, 302]);
+    }
 }

@@ -133,7 +133,8 @@ impl AcceptedStatement {
             |&owner: &OwnerId| self.state.get_owner(owner).map_or(0, OwnerRecord::row_count);
         let row_counts = Vec::from_iter(included.iter().map(count_rows));
         let max_row_count = max_unproved_share * row_counts.iter().sum::<u64>() as f64;
-        let overdue_owners = list_overdue_owners(&self.state);
+        let overdue_owners =
+            self.state.get_pin().map(|_| list_overdue_owners(&self.state)).unwrap_or_default();
         let mut required: BTreeSet<_> = (included.iter().zip(row_counts))
             .filter(|&(owner, row_count)| {
                 max_unproved_share == PROVE_ALL

@@ -36,12 +36,9 @@ pub fn list_pin_events(state: &VerifiedState) -> Vec<(OwnerId, ExclusionReason)>
     events.collect()
 }
 
-/// Returns the owners that are overdue at the checkpoint of `state`, if that has a pin. Their row
+/// Returns the owners that are overdue at the checkpoint of `state`. At a pin, their row
 /// proofs replace their attestations.
 pub fn list_overdue_owners(state: &VerifiedState) -> BTreeSet<OwnerId> {
-    if state.get_pin().is_none() {
-        return BTreeSet::new();
-    }
     let current = state.to_current();
     let owners = current.owner_summaries().iter().zip(0..u32::MAX);
     let overdue = owners.filter(|(summary, _)| summary.status == OwnerStatus::CertificateOverdue);

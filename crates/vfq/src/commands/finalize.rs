@@ -14,8 +14,8 @@ use crate::process::block_on;
 pub struct FinalizeCommand {
     #[command(flatten)]
     config: ConfigArgument,
-    /// How long to wait before the owners without attestations are excluded [default: until five
-    /// minutes and one period after the query]
+    /// How long to wait before the owners without attestations are excluded [default: until
+    /// their deadline, 40 minutes after the query with the default period]
     #[arg(long, value_name = "SECONDS")]
     timeout: Option<f64>,
     #[command(flatten)]
