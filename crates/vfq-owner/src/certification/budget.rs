@@ -19,23 +19,36 @@ impl Default for ProvingBudget {
     }
 }
 
+/// What the results of one reply share: their budget, its capacity and their span.
+pub struct ReplyCharges<'a> {
+    budget: &'a ProvingBudget,
+    capacity: Capacity,
+    span: SpanSize,
+}
+
 impl ProvingBudget {
-    /// Charges `load` to the first of `askers` that has so much left, and returns whether any has.
-    pub fn charge_scan(
+    /// Prepares the charges of a reply at `root`. It starts a new budget if the last has ended by `now`.
+    pub fn start_reply(
         &self,
-        askers: impl IntoIterator<Item = MemberId>,
-        (load, pin, root): (&ScanLoad, Option<PinId>, &OwnerRoot),
+        (pin, root): (Option<PinId>, &OwnerRoot),
         (period, core_count): (Duration, usize),
         now: Instant,
-    ) -> bool {
+    ) -> ReplyCharges<'_> {
         let capacity = Capacity::for_owner(period, core_count);
         let (start_time, budget) = &mut *self.0.lock();
         if now >= *start_time + capacity.duration {
             (*start_time, *budget) = (now, Budget::default());
         }
         let period_index = (now - *start_time).div_duration_f64(period) as u64;
-        let span = SpanSize::from_root(period_index, pin, root);
-        let result = budget.charge_scans(askers, [(load, &span)].into_iter(), &capacity);
+        ReplyCharges { budget: self, capacity, span: SpanSize::from_root(period_index, pin, root) }
+    }
+}
+
+impl ReplyCharges<'_> {
+    /// Charges `load` to the first of `askers` that has so much left, and returns whether any has.
+    pub fn charge_scan(&self, askers: impl IntoIterator<Item = MemberId>, load: &ScanLoad) -> bool {
+        let loads = [(load, &self.span)].into_iter();
+        let result = self.budget.0.lock().1.charge_scans(askers, loads, &self.capacity);
         result.inspect_err(|error| tracing::debug!(%error, "withheld a result")).is_ok()
     }
 }
@@ -63,9 +76,8 @@ mod tests {
         let (budget, period) = (ProvingBudget::default(), Duration::from_secs(600));
         let start = budget.0.lock().0;
         let count_admitted = |analyst, now| {
-            let charge =
-                || budget.charge_scan([MemberId(analyst)], (&load, None, &root), (period, 1), now);
-            (0..1_000_000).take_while(|_| charge()).count()
+            let charges = budget.start_reply((None, &root), (period, 1), now);
+            (0..1_000_000).take_while(|_| charges.charge_scan([MemberId(analyst)], &load)).count()
         };
         let first_count = count_admitted(0, start);
         assert!((1..1_000_000).contains(&first_count), "{first_count}");

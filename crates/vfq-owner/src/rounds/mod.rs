@@ -66,7 +66,8 @@ pub(crate) fn answer_lane(
         Some(hooks) if hooks.repeats_evaluations() => &RecentLanes::default(),
         _ => recent_lanes,
     };
-    let evaluate = || evaluator.evaluate_lane(task);
+    let certifies = service.journal.is_enabled();
+    let evaluate = || evaluator.evaluate_lane(task, certifies);
     let results = recent_lanes.get_or_evaluate(&evaluator.root_digest, task, deadline, evaluate)?;
 
     let overhead_bytes = Opening::SIGNATURE_BYTES + task.scans.len() * LEAF_OVERHEAD_BYTES;
@@ -78,20 +79,20 @@ pub(crate) fn answer_lane(
         service.analyst_limit.charge_lane(task.lane.round, request.version, charges);
     let is_limited = |analyst: MemberId| limited_analysts.contains(&analyst);
     let mut refusals = SmallVec::<[Option<Refusal>; 64]>::new();
-    let (certifies, now) = (service.journal.is_enabled(), Instant::now());
-    let charge_certificate = |index: usize| {
+    let charges = certifies.then(|| {
         let period = Duration::from_millis(state.catalog().limits().period_ms.max(1));
+        let capacity = (period, service.workers.get_thread_count());
+        proving_budget.start_reply((task.pin, evaluator.root), capacity, Instant::now())
+    });
+    let charge_certificate = |index: usize| {
         let askers = task.scans[index].askers.iter().map(|&(analyst, _)| analyst);
-        let load = (results.get_load(index), task.pin, evaluator.root);
-        proving_budget.charge_scan(askers, load, (period, service.workers.get_thread_count()), now)
+        charges.as_ref().is_none_or(|charges| charges.charge_scan(askers, results.get_load(index)))
     };
     let withhold_leaf = |index: usize, leaf: ResultLeaf<'_>| {
         let is_unasked = task.scans[index].askers.iter().all(|&(analyst, _)| is_limited(analyst));
         let reason = match leaf {
             _ if is_unasked => Some(Refusal::RateLimit),
-            ResultLeaf::Cells(..) if certifies && !charge_certificate(index) => {
-                Some(Refusal::RateLimit)
-            }
+            ResultLeaf::Cells(..) if !charge_certificate(index) => Some(Refusal::RateLimit),
             ResultLeaf::Cells(_, cells) => {
                 service.upload_limit.take_bytes(cells.len()).err().map(|_| Refusal::BandwidthLimit)
             }
