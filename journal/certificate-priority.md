@@ -19,6 +19,8 @@ spinning thread ran within a round, as the mean of 60, on Linux 6.18.
 | Niceness 8 | 2.2 ms | 25% |
 | Niceness 3, as after the restart | 6.3 ms | 50% |
 
+With wake-ups of 0.05, 0.3 and 1 ms, niceness 10 added 0, 0.06 and 0.26 ms to a round, compared with `SCHED_IDLE`.
+
 The guess was that any policy but `SCHED_IDLE` keeps a waking thread waiting for a time slice, so that the restart could only be made cheaper, for one span. That was wrong: the delay is
 the thread's share by weight, and no more. So one priority serves both aims, and the timer is gone. A first measurement of whole rounds on eight cores showed nothing, because other work on the machine doubled them.
 
@@ -31,5 +33,7 @@ A prover still takes the lock of the row store for a snapshot, a few times for e
 runs again within about ten time slices, and so does one of the row proofs that take the same locks.
 
 ## What remains
+
+Linux wakes a thread on a core that runs only `SCHED_IDLE` as on an idle one, and does not do that for niceness 10. The effect of that placement on many cores is not measured.
 
 Analysts that keep all of an owner's slots for row proofs busy leave its certificates about a tenth of the cores (computed). That suffices for typical traffic, but not for the costliest that the budgets admit.

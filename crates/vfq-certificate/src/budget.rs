@@ -20,7 +20,7 @@ const MAX_RESULT_VALUE_COUNT: u64 = 2 * MAX_VALUE_COUNT as u64;
 const MIN_BUDGET_DURATION: Duration = Duration::from_secs(10);
 const MAX_MEMORY_BYTES: u64 = 768 << 20;
 /// For the analysts, and for the base sections. The sum is at most what a certifier accepts.
-const MAX_UPLOAD_BYTES: [u64; 2] = [64 << 20, 192 << 20];
+const MAX_UPLOAD_BYTES: [u64; 2] = [144 << 20, 112 << 20];
 /// An analyst may use this multiple of the capacity that stays free. So one alone gets about four
 /// fifths, and no number of analysts exhausts the capacity.
 const FREE_CAPACITY_MULTIPLE: u64 = 4;
@@ -56,7 +56,7 @@ pub struct Capacity {
     /// The most that one request may take, however much is free.
     request_time_ns: u64,
     /// For the base sections of current roots. Every analyst needs them, and only the owner's
-    /// retractions repeat them.
+    /// updates repeat them.
     base_sections: Cost,
 }
 
@@ -178,7 +178,8 @@ impl Charge<'_> {
             return;
         }
         let section = compute_hash((span.key, load.section));
-        let [old, new] = self.update_amount(section, |columns| columns | load.base_columns);
+        let [old, new] =
+            self.update_amount(section, |columns| span.add_marks(columns | load.base_columns));
         if load.section.is_none() && !span.is_pinned {
             self.base_section_cost += span.compute_base_cost(old ^ new);
         } else {

@@ -10,10 +10,11 @@ use crate::sections::Section;
 use crate::statement::Statement;
 use crate::sumcheck::Sumcheck;
 
-#[derive(Serialize, Deserialize)]
-pub enum Certificate<'a> {
-    V1(#[serde(borrow)] Vec<SectionProof<'a>>),
-}
+/// Version 0 had other marks, and no appended retractions.
+pub const CERTIFICATE_VERSION: u32 = 1;
+
+/// [`CERTIFICATE_VERSION`], and the proof of each section.
+pub type Certificate<'a> = (u32, Vec<SectionProof<'a>>);
 
 #[derive(Serialize, Deserialize)]
 pub struct SectionProof<'a> {
@@ -27,9 +28,9 @@ pub struct SectionProof<'a> {
 /// Accepts `certificate` only if every result of `statement` is exact. It runs on the calling
 /// thread. The statement's root and segments must come from verified transitions.
 pub fn verify_certificate(statement: &Statement, certificate: &[u8]) -> Result<(), VerifyError> {
-    let Certificate::V1(proofs) = decode(certificate).map_err(|_| VerifyError::Malformed)?;
+    let (version, proofs): Certificate = decode(certificate).map_err(|_| VerifyError::Malformed)?;
     let sections = statement.list_sections()?;
-    if proofs.len() != sections.len() {
+    if version != CERTIFICATE_VERSION || proofs.len() != sections.len() {
         return Err(VerifyError::Malformed);
     }
     sections.iter().zip(&proofs).try_for_each(|(section, proof)| verify_section(section, proof))

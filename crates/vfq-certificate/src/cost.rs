@@ -27,6 +27,8 @@ use vfq_row_proof::row_sum::list_slots;
 use crate::coverage::{Conjunction, MAX_COLUMN_COUNT, expand_filter};
 use crate::sections::{MAX_VALUE_COUNT, MAX_VERSION_COUNT, compute_section_key, get_binding_rank};
 
+/// In a set of [`ScanLoad::base_columns`], the marks of a span with retractions.
+const MARKS_BIT: u64 = 1 << 63;
 /// The leader leaves any further rows to their owner's own budget.
 const MAX_ESTIMATED_ROW_COUNT: u64 = 3_000_000;
 
@@ -63,10 +65,11 @@ const POPULATION_ROW_FACTOR: u64 = 4;
 const MIN_STORED_JOB_NS: u64 = 2_000_000;
 
 // Bytes of memory that the prover holds for all sections together.
-const RESULT_MEMORY_BYTES: u64 = 150;
+/// Besides its cells. The prover does not keep the encoding of its scan.
+const RESULT_MEMORY_BYTES: u64 = 450;
 const TERM_MEMORY_BYTES: u64 = 200;
-/// For each threshold of a distinct condition, besides its encoding.
-const THRESHOLD_MEMORY_BYTES: u64 = 56;
+/// For each threshold of a distinct condition, besides its encoding: its key, and its piece.
+const THRESHOLD_MEMORY_BYTES: u64 = 28;
 /// For each piece of a section's plan.
 pub(crate) const PIECE_MEMORY_BYTES: u64 = 280;
 
@@ -201,14 +204,18 @@ impl AddAssign for Cost {
 }
 
 impl SpanSize {
-    /// Returns the span of a reply at `root` in `period`. Its sections are charged again after a
-    /// retraction, after as many versions as a section holds, and whenever the rows have doubled.
+    /// Returns the span of a reply at `root` in `period`. Its sections are charged again after as
+    /// many versions as a section holds, and whenever the rows have doubled.
     pub fn from_root(period: u64, pin: Option<PinId>, root: &OwnerRoot) -> Self {
         let OwnerRoot { version, row_count, ref counters, .. } = *root;
         let retraction_count = counters.count_pending_retractions();
-        let changes = (counters.retracted_count, version / MAX_VERSION_COUNT as u64);
         let span = Self::new(
-            compute_hash((period, pin, changes, row_count.checked_ilog2())),
+            compute_hash((
+                period,
+                pin,
+                version / MAX_VERSION_COUNT as u64,
+                row_count.checked_ilog2(),
+            )),
             pin.is_some(),
             row_count + 2 * retraction_count,
             if retraction_count > 0 { counters.page_count.max(1) } else { 0 },
@@ -227,19 +234,23 @@ impl SpanSize {
         Self { key, is_pinned, version: 0, row_count, marked_page_count }
     }
 
-    /// Returns the cost of `columns`, a subset of [`ScanLoad::base_columns`].
+    /// Returns `columns`, with the marks if retractions are pending.
+    pub(crate) fn add_marks(&self, columns: u64) -> u64 {
+        if self.marked_page_count > 0 { columns | MARKS_BIT } else { columns }
+    }
+
+    /// Returns the cost of `columns`, a subset of a result of [`Self::add_marks`].
     pub(crate) fn compute_base_cost(&self, columns: u64) -> Cost {
-        let mut cost =
-            self.compute_column_cost(false).multiply_by((columns >> 1).count_ones().into());
+        let column_count = ((columns & !MARKS_BIT) >> 1).count_ones();
+        let mut cost = self.compute_column_cost(false).multiply_by(column_count.into());
         if columns & 1 == 1 {
-            let marked_row_count = if self.marked_page_count > 0 { self.row_count } else { 0 };
-            cost.time_ns += SECTION_NS
-                + SECTION_ROW_NS * self.row_count
-                + MARKED_ROW_NS * marked_row_count
-                + MARKED_PAGE_NS * self.marked_page_count;
-            cost.upload_bytes += SECTION_UPLOAD_BYTES
-                + self.row_count / 5
-                + COMMITMENT_BYTES * self.marked_page_count;
+            cost.time_ns += SECTION_NS + SECTION_ROW_NS * self.row_count;
+            cost.upload_bytes += SECTION_UPLOAD_BYTES + self.row_count / 5;
+        }
+        if columns & MARKS_BIT != 0 {
+            cost.time_ns +=
+                MARKED_ROW_NS * self.row_count + MARKED_PAGE_NS * self.marked_page_count;
+            cost.upload_bytes += COMMITMENT_BYTES * self.marked_page_count;
         }
         cost
     }
@@ -259,7 +270,7 @@ impl SpanSize {
     /// section that [`MAX_VALUE_COUNT`] values need.
     pub(crate) fn compute_value_cost(&self) -> Cost {
         let Cost { time_ns, upload_bytes, .. } =
-            self.compute_base_cost((2 << BASE_ATTRIBUTE_COUNT) - 1);
+            self.compute_base_cost(self.add_marks((2 << BASE_ATTRIBUTE_COUNT) - 1));
         Cost {
             time_ns: PIECE_NS + time_ns / MAX_VALUE_COUNT as u64,
             memory_bytes: 0,
@@ -356,7 +367,7 @@ impl ScanLoad {
         });
         for (id, values) in conditions.chain(classes) {
             load.thresholds.extend(values.iter().map(|value| (id, compute_hash(value))));
-            let bytes = THRESHOLD_MEMORY_BYTES * values.len() as u64 + 2 * count_bytes(values);
+            let bytes = THRESHOLD_MEMORY_BYTES * values.len() as u64 + count_bytes(values);
             load.conditions.push((compute_hash((id, values)), bytes));
         }
         let age_grouping = scan.groups.iter().find(|grouping| grouping.attribute == AGE);
@@ -403,10 +414,9 @@ impl ScanLoad {
                 });
             }
         }
-        let (mut threshold_count, mut scan_bytes, mut last_rank) = (0, 0, 0);
+        let (mut threshold_count, mut last_rank) = (0, 0);
         scan.filter.visit_sets(&mut |id, set| {
             threshold_count += conjunction_count * set.boundaries().len() as u64;
-            scan_bytes += count_bytes(set.boundaries());
             last_rank = last_rank.max(get_binding_rank(id));
         });
         let ranks = scan.groups.iter().map(|grouping| get_binding_rank(grouping.attribute));
@@ -415,7 +425,6 @@ impl ScanLoad {
         for grouping @ RowGrouping { attribute, partition } in &scan.groups {
             if let Partition::Classes(classes) = partition {
                 threshold_count += term_count * classes.boundaries.len() as u64;
-                scan_bytes += count_bytes(&classes.boundaries);
                 continue;
             }
             let max_value_count = count_groups(*attribute, partition);
@@ -435,8 +444,7 @@ impl ScanLoad {
         load.time_ns = TERM_NS * term_count
             + THRESHOLD_NS * threshold_count
             + CELL_NS * cell_count * (1 + scan.measures.len() as u64);
-        load.memory_bytes =
-            RESULT_MEMORY_BYTES + TERM_MEMORY_BYTES * term_count + 2 * (scan_bytes + cell_bytes);
+        load.memory_bytes = RESULT_MEMORY_BYTES + TERM_MEMORY_BYTES * term_count + cell_bytes;
         load
     }
 }

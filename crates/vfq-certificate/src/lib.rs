@@ -48,5 +48,5 @@ pub use self::error::{ScanError, StatementError, VerifyError};
 #[cfg(feature = "prover")]
 pub use self::prover::{PeriodSegments, ProverLimits, prove_statement};
 pub use self::scan::{PreparedScan, ScanPreparer};
-pub use self::span::{ScanCache, SpanRows};
+pub use self::span::{MAX_RETRACTING_ROOT_COUNT, ScanCache, SpanRows};
 pub use self::statement::{ScanResult, Statement};

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use vfq_core::hash::{Hash, hash_value};
-use vfq_row_proof::{RootContext, SegmentSummary};
+use vfq_row_proof::row_sum::AppendedSegment;
+use vfq_row_proof::{ListKind, RootContext};
 
 use crate::error::StatementError;
 use crate::scan::PreparedScan;
@@ -25,7 +26,7 @@ pub struct ScanResult<'a> {
 pub struct Statement<'a> {
     pub(crate) period: u64,
     pub(crate) first_root: RootContext,
-    pub(crate) appended: &'a [SegmentSummary],
+    pub(crate) appended: &'a [AppendedSegment],
     /// For each version, the number of live rows.
     row_counts: Vec<u64>,
     /// The results by version and digest.
@@ -36,13 +37,16 @@ pub struct Statement<'a> {
 
 impl<'a> Statement<'a> {
     /// Starts a statement without results. `period` identifies it among the owner's, for example by
-    /// the first index of its log range. `appended` has the row segments that the owner's
+    /// the first index of its log range. `appended` has the segments that the owner's
     /// transitions appended after `first_root`, as logged: later merges and compactions are
-    /// ignored. A transition that retracts or clears must start another period.
-    pub fn new(period: u64, first_root: RootContext, appended: &'a [SegmentSummary]) -> Self {
+    /// ignored. A transition that clears must start another statement.
+    pub fn new(period: u64, first_root: RootContext, appended: &'a [AppendedSegment]) -> Self {
         let mut row_counts = vec![first_root.row_count];
-        for (version, segment) in appended.iter().enumerate() {
-            row_counts.push(row_counts[version].saturating_add(segment.row_count));
+        for (version, (list, segment)) in appended.iter().enumerate() {
+            row_counts.push(match list {
+                ListKind::Rows => row_counts[version].saturating_add(segment.row_count),
+                ListKind::Retractions => row_counts[version].saturating_sub(segment.row_count),
+            });
         }
         Self {
             period,

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use vfq_certificate::ScanCache;
+use vfq_certificate::{MAX_RETRACTING_ROOT_COUNT, ScanCache};
 use vfq_core::attestation::{Attestation, MAX_EXCEPTION_COUNT};
 use vfq_core::encoding::{decode, encode};
 use vfq_core::hash::Hash;
@@ -216,17 +216,28 @@ impl PeriodBuilder {
         versions: BTreeMap<(bool, u64), Replies>,
     ) -> Vec<SpanParts> {
         let get_logged = |version| &self.history.roots[&(owner, version)];
-        let mut spans = Vec::<SpanParts>::new();
+        let is_retracting = |version: &u64| {
+            let count_retractions =
+                |version| get_logged(version).root.body.counters.retracted_count;
+            count_retractions(*version) > count_retractions(version - 1)
+        };
+        let (mut spans, mut retracting_count) = (Vec::<SpanParts>::new(), 0);
         for ((is_pinned, version), replies) in versions {
             if let Some((roots, appended, all_replies)) = spans.last_mut().filter(|_| !is_pinned)
-                && let later = (roots[roots.len() - 1].body.version + 1..=version).map(get_logged)
-                && let Some(segments) =
-                    later.clone().map(|it| it.appended.clone()).collect::<Option<Vec<_>>>()
+                && let later = (roots[roots.len() - 1].body.version + 1..=version)
+                && let Some(segments) = later
+                    .clone()
+                    .map(|it| get_logged(it).appended.clone())
+                    .collect::<Option<Vec<_>>>()
+                && let count = retracting_count + later.clone().filter(is_retracting).count()
+                && count <= MAX_RETRACTING_ROOT_COUNT
             {
-                roots.extend(later.map(|logged| logged.root.clone()));
+                retracting_count = count;
+                roots.extend(later.map(|version| get_logged(version).root.clone()));
                 appended.extend(segments);
                 all_replies.extend(replies);
             } else {
+                retracting_count = 0;
                 spans.push((vec![self.get_root(owner, (is_pinned, version))], Vec::new(), replies));
             }
         }

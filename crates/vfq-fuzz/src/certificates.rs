@@ -8,8 +8,9 @@ use vfq_core::hash::Hash;
 use vfq_core::ids::{NetworkId, OwnerId};
 use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::{CellCodec, Cells, RowScan};
+use vfq_row_proof::row_sum::AppendedSegment;
 use vfq_row_proof::{
-    BlindingKey, CommittedRows, Layout, Lists, RootContext, SegmentSummary, encode_segment,
+    BlindingKey, CommittedRows, Layout, ListKind, Lists, RootContext, encode_segment,
 };
 use vfq_rows::RowSource;
 use vfq_sim::data::{Dataset, DatasetConfig};
@@ -31,7 +32,7 @@ pub const CERTIFICATE: Target = Target {
 
 struct Period {
     first_root: RootContext,
-    appended: [SegmentSummary; 1],
+    appended: [AppendedSegment; 1],
     scan: Arc<PreparedScan>,
     true_cells: Vec<u8>,
     false_cells: Vec<u8>,
@@ -69,7 +70,7 @@ static PERIOD: LazyLock<Period> = LazyLock::new(|| {
     cells.values_mut().for_each(|cell| cell.measures[0].sum += 1);
     let period = Period {
         first_root: RootContext { network, owner, version: 1, row_count, commitment },
-        appended: [appended.summary.clone()],
+        appended: [(ListKind::Rows, appended.summary.clone())],
         scan: ScanPreparer::new(&schema).prepare_scan(&scan).unwrap(),
         true_cells,
         false_cells: codec.encode_cells(&cells),

@@ -89,8 +89,8 @@ pub struct ChunkHeader {
     pub bounds: Bounds,
     /// The value of `Formula::One` on the chunk's rows. It is 1 except in a row sum.
     pub weight: Scalar,
-    /// The only mark that the chunk's rows may have, if not both of its list.
-    pub required_mark: Option<u8>,
+    /// The least and the greatest mark of the chunk's rows in a row sum.
+    pub mark_range: Option<[u8; 2]>,
     /// The opened column groups of the segment, and the commitment of each.
     column_groups: Arc<[u32]>,
     commitments: Commitments,
@@ -106,7 +106,7 @@ impl ChunkHeader {
             row_count: CHUNK_ROW_COUNT,
             bounds: Bounds::ALL,
             weight: ONE,
-            required_mark: None,
+            mark_range: None,
             column_groups: Arc::default(),
             commitments: Commitments::new(),
         }
@@ -119,8 +119,8 @@ impl ChunkHeader {
 
     /// Returns the least and the greatest key of `attribute`, if the chunk restricts it.
     pub fn get_key_range(&self, attribute: AttributeId) -> Option<[u64; 2]> {
-        match (attribute, self.required_mark, self.list) {
-            (MARK_ATTRIBUTE, Some(mark), _) => Some([mark.into(); 2]),
+        match (attribute, self.mark_range, self.list) {
+            (MARK_ATTRIBUTE, Some(range), _) => Some(range.map(u64::from)),
             (MARK_ATTRIBUTE, None, ListKind::Rows) => Some([0, 1]),
             (MARK_ATTRIBUTE, None, ListKind::Retractions) => Some([2, 3]),
             _ => self.bounds.get_key_range(attribute),
@@ -276,7 +276,7 @@ impl PrunedTree {
                     row_count: remaining_count.min(CHUNK_ROW_COUNT),
                     bounds,
                     weight: ONE,
-                    required_mark: None,
+                    mark_range: None,
                     column_groups: opened_groups.clone(),
                     commitments: commitments.clone(),
                 });

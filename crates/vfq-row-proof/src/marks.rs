@@ -1,4 +1,7 @@
 //! Marks: the per-proof column that matches each cancelled row with an equal retraction.
+//!
+//! A scan proof has the four constants below. A row sum numbers its runs of retractions instead, and
+//! marks a cancelled row like its retraction: see [`crate::row_sum::RowScope::list_mark_ranges`].
 
 use vfq_core::schema::ValueType;
 
@@ -40,7 +43,15 @@ impl MarkChallenges {
     /// Returns the column of marks, with a piece for each. Its lookup restricts rows to the first
     /// two, retractions to the others, and padding to 0.
     pub fn build_column(&self) -> Column {
-        let value_type = ValueType::Integer { min: 1, max: UNMATCHED.into() };
+        let marks = [LIVE, CANCELLED, MATCHED, UNMATCHED];
+        let piece_starts = marks.map(|mark| [u64::from(mark)].into()).into();
+        Column { piece_starts, ..self.build_range_column(UNMATCHED) }
+    }
+
+    /// Returns a column of one piece for the marks up to `max_mark`. Its lookup restricts each row to
+    /// the range of its chunk.
+    pub fn build_range_column(&self, max_mark: u8) -> Column {
+        let value_type = ValueType::Integer { min: 1, max: max_mark.into() };
         let format = ColumnFormat {
             attribute: MARK_ATTRIBUTE,
             domain: value_type.domain(),
@@ -49,9 +60,7 @@ impl MarkChallenges {
             first_slot: 0,
             word_count: 1,
         };
-        let marks = [LIVE, CANCELLED, MATCHED, UNMATCHED];
-        let piece_starts = marks.map(|mark| [u64::from(mark)].into()).into();
-        Column { piece_starts, ..Column::new(self.group_count, format) }
+        Column::new(self.group_count, format)
     }
 
     /// Returns the factor of every scan, given the index of the column of marks. A selected,
@@ -68,17 +77,23 @@ impl MarkChallenges {
 
     /// Returns the fractions with numerator 1 for a cancelled row and -1 for a matched retraction.
     /// Their sum over all parts is zero only if both are the same multiset of committed words.
+    ///
+    /// In a row sum, the numerators are the mark and its negation, and the mark is one of the words.
     pub fn build_series<'a>(&self, table: &'a Table, headers: &[ChunkHeader]) -> Series<'a> {
         let mark_slot = self.group_count * PAGE_SLOT_COUNT;
-        let offset = -Scalar::from(UNMATCHED);
-        let get_offset =
-            |header: &ChunkHeader| if header.list == ListKind::Rows { ZERO } else { offset };
+        let get_offset = |header: &ChunkHeader| match (header.list, header.mark_range) {
+            (ListKind::Rows, _) => ZERO,
+            (ListKind::Retractions, None) => -Scalar::from(UNMATCHED),
+            (ListKind::Retractions, Some([mark, _])) => -Scalar::from(2 * u64::from(mark)),
+        };
         let numerator = Numerator::Affine(RowFunction {
             constant: ZERO,
             slot_weights: vec![(mark_slot, ONE)],
             row_terms: headers.iter().map(get_offset).collect(),
         });
-        let slot_weights = (0..mark_slot).zip(iterate_powers(self.base)).collect();
+        let is_row_sum = headers.iter().any(|header| header.mark_range.is_some());
+        let slots = 0..mark_slot + usize::from(is_row_sum);
+        let slot_weights = slots.zip(iterate_powers(self.base)).collect();
         let denominator = RowFunction { constant: self.pole, slot_weights, row_terms: Vec::new() };
         Series { table, numerator, denominator }
     }

@@ -1,6 +1,6 @@
-//! Row sums: the scan argument for one weighted sum over all live rows of a root and of the segments
-//! appended since. Certificates reduce their results to such a sum. This module also exports the
-//! keys and the arithmetic that they share with row proofs.
+//! Row sums: the scan argument for one weighted sum over the rows of a root and of the segments
+//! appended since, less their retractions. Certificates reduce their results to such a sum. This
+//! module also exports the keys and the arithmetic that they share with row proofs.
 
 use std::collections::BTreeSet;
 
@@ -20,29 +20,35 @@ pub use crate::field::{ONE, Scalar, ZERO, build_eq_table, encode_scalar, sample_
 use crate::generators::{BLINDING_INDEX, GENERATORS};
 pub use crate::generators::{EncodedPoint, sum_multiples};
 use crate::layout::{Layout, ListKind, Lists, MAX_GROUP_COUNT, RootContext, SegmentSummary};
-use crate::marks::{LIVE, MATCHED, MarkChallenges};
+use crate::marks::{LIVE, MarkChallenges};
 #[cfg(feature = "prover")]
 pub use crate::prover::{LiveRows, RowSumProver};
 pub use crate::scan_plan::list_exponents;
 use crate::scan_proof::Statement;
+
+/// A segment that a transition has appended to a list.
+pub type AppendedSegment = (ListKind, SegmentSummary);
+
+/// The least and the greatest mark of the rows of a segment.
+pub(crate) type MarkRange = [u8; 2];
 
 /// The rows and the column groups that a sum reads.
 #[derive(Debug, Clone, Copy, Serialize)]
 pub struct RowScope<'a> {
     /// An admitted root. Its rows have version 0.
     pub root: &'a RootContext,
-    /// The row segments appended since, as logged. The one at index `i` has version `i + 1`.
-    pub appended: &'a [SegmentSummary],
+    /// The segments appended since, as logged. The one at index `i` has version `i + 1`.
+    pub appended: &'a [AppendedSegment],
     /// The column groups of the sum's attributes. Those that no segment lists are not opened.
     pub column_groups: &'a BTreeSet<u32>,
 }
 
-/// The commitments to every chunk of a [`RowScope`], and to their marks if retractions are pending.
+/// The commitments to every chunk of a [`RowScope`], and to their marks if it has a retraction.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct RowOpening {
     pub(crate) trees: Lists<Vec<PrunedTree>>,
     pub(crate) appended_trees: Vec<PrunedTree>,
-    /// In the order of chunks: the root's rows, the appended rows, and the retractions.
+    /// In the order of chunks: the root's rows, the appended segments, and the root's retractions.
     pub(crate) marks: Vec<EncodedPoint>,
 }
 
@@ -54,10 +60,11 @@ pub struct OpenedRows {
     /// The version of each of `headers`.
     versions: Vec<usize>,
     marks: Vec<EncodedPoint>,
+    max_mark: u8,
 }
 
-/// The sum, over live rows, of the product of the version's weight, each column's piece weight, and
-/// `row_weight` plus each column's measure terms.
+/// The sum, over rows, of the product of the version's weight, each column's piece weight, and
+/// `row_weight` plus each column's measure terms, less that sum over retractions.
 pub struct RowSum {
     /// Must bind [`OpenedRows::get_digest`], the other fields, and the claimed value of the sum.
     pub seed: Hash,
@@ -87,6 +94,28 @@ pub fn commit_value(value: Scalar, blinding: Scalar) -> RistrettoPoint {
 }
 
 impl RowScope<'_> {
+    /// Returns the marks of the root's lists, and of each appended segment.
+    ///
+    /// The runs of appended retraction segments have the marks 1, 2, ..., from the last run, and any
+    /// retractions of the root the next. A row is live or has the mark of a run that follows it. If
+    /// a retraction cancelled a later row, the versions between them would count -1 of that row.
+    pub(crate) fn list_mark_ranges(
+        &self,
+        has_pending_retractions: bool,
+    ) -> Result<(Lists<MarkRange>, Vec<MarkRange>)> {
+        let (mut ranges, mut mark) = (Vec::new(), LIVE);
+        for run in self.appended.chunk_by(|left, right| left.0 == right.0).rev() {
+            let is_retraction = run[0].0 == ListKind::Retractions;
+            mark += u8::from(is_retraction);
+            require(mark < u8::MAX, "over 254 runs of retractions are appended")?;
+            ranges
+                .resize(ranges.len() + run.len(), [if is_retraction { mark } else { LIVE }, mark]);
+        }
+        ranges.reverse();
+        mark += u8::from(has_pending_retractions);
+        Ok((Lists { rows: [LIVE, mark], retractions: [mark; 2] }, ranges))
+    }
+
     /// Returns the groups to open, given each segment's. A row equals a retraction only if the
     /// words of all groups are equal.
     pub(crate) fn select_groups<'a>(
@@ -109,40 +138,46 @@ impl OpenedRows {
             rows.len() + retractions.len() <= MAX_SEGMENT_COUNT,
             "it has more segments than a root may have",
         )?;
+        if appended_trees.len() != scope.appended.len() {
+            return Err(VerifyError::CommitmentMismatch);
+        }
+        let (root_ranges, appended_ranges) = scope.list_mark_ranges(!retractions.is_empty())?;
+        let max_mark = root_ranges.rows[1];
         let all_trees = rows.iter().chain(appended_trees).chain(retractions);
         let segment_groups = all_trees.map(|tree| &tree.column_groups);
-        let column_groups = scope.select_groups(segment_groups, !retractions.is_empty())?;
+        let column_groups = scope.select_groups(segment_groups, max_mark != LIVE)?;
         let (mut headers, mut versions) = (Vec::new(), Vec::new());
-        let mut open_trees = |trees: &[PrunedTree], list, required_mark, is_appended| {
+        let mut open_trees = |trees: &[PrunedTree], list, mark_range, version| {
             let mut segments = Vec::new();
-            for (index, tree) in trees.iter().enumerate() {
+            for tree in trees {
                 let (summary, opened) = tree.open_chunks(&column_groups, &|_| true)?;
                 check_overlaps(&summary, &opened)?;
                 for mut header in opened {
-                    (header.list, header.required_mark) = (list, required_mark);
+                    (header.list, header.mark_range) = (list, Some(mark_range));
                     headers.push(header);
-                    versions.push(if is_appended { index + 1 } else { 0 });
+                    versions.push(version);
                 }
                 segments.push(summary);
             }
             Result::<_>::Ok(Layout { segments })
         };
-        // Every retraction must cancel a row of the root. If it cancelled an appended row, the
-        // versions before that row would count one row too many.
-        let row_layout = open_trees(rows, ListKind::Rows, None, false)?;
-        let appended = open_trees(appended_trees, ListKind::Rows, Some(LIVE), true)?;
-        let retraction_layout =
-            open_trees(retractions, ListKind::Retractions, Some(MATCHED), false)?;
-        Lists { rows: row_layout, retractions: retraction_layout }.check_context(scope.root)?;
-        if appended.segments != scope.appended {
-            return Err(VerifyError::CommitmentMismatch);
+        let row_layout = open_trees(rows, ListKind::Rows, root_ranges.rows, 0)?;
+        for (index, (list, summary)) in scope.appended.iter().enumerate() {
+            let trees = &appended_trees[index..=index];
+            if open_trees(trees, *list, appended_ranges[index], index + 1)?.segments[0] != *summary
+            {
+                return Err(VerifyError::CommitmentMismatch);
+            }
         }
+        let retraction_layout =
+            open_trees(retractions, ListKind::Retractions, root_ranges.retractions, 0)?;
+        Lists { rows: row_layout, retractions: retraction_layout }.check_context(scope.root)?;
         require(
-            marks.len() == if retractions.is_empty() { 0 } else { headers.len() },
-            "it needs the marks of each chunk exactly if retractions are pending",
+            marks.len() == if max_mark == LIVE { 0 } else { headers.len() },
+            "it needs the marks of each chunk exactly if it has a retraction",
         )?;
-        let digest = hash_value("vfq/row-proof/opening/v1", &(scope, opening));
-        Ok(Self { digest, column_groups, headers, versions, marks: marks.clone() })
+        let digest = hash_value("vfq/row-proof/opening/v2", &(scope, opening));
+        Ok(Self { digest, column_groups, headers, versions, marks: marks.clone(), max_mark })
     }
 
     /// Returns the hash of the scope and the opening, which fixes the live rows.
@@ -156,7 +191,7 @@ impl OpenedRows {
     }
 
     /// Verifies `arguments`, and returns a commitment that the caller must compare with the claim
-    /// in `sum.seed`. If retractions cancel no equal rows, it commits to a random value.
+    /// in `sum.seed`. If a retraction cancels no equal, earlier row, it commits to a random value.
     pub fn verify_sum(
         &self,
         sum: RowSum,
@@ -166,8 +201,8 @@ impl OpenedRows {
         equation.verify().map(|()| total)
     }
 
-    pub(crate) fn get_version(&self, chunk: usize) -> usize {
-        self.versions[chunk]
+    pub(crate) fn get_list_and_version(&self, chunk: usize) -> (ListKind, usize) {
+        (self.headers[chunk].list, self.versions[chunk])
     }
 
     pub(crate) fn build_statement(&self, sum: RowSum) -> Statement {
@@ -196,14 +231,14 @@ impl OpenedRows {
         let marks = (!self.marks.is_empty()).then(|| {
             let mut transcript = Transcript::new(sum.seed, None);
             let challenges = MarkChallenges::draw(&mut transcript, self.column_groups.len());
-            factors.push(challenges.build_leaf(columns.len()));
-            columns.push(challenges.build_column());
+            columns.push(challenges.build_range_column(self.max_mark));
             (self.marks.clone(), challenges)
         });
         factors.push(Formula::One);
         let mut headers = self.headers.clone();
         for (header, &version) in headers.iter_mut().zip(&self.versions) {
-            header.weight = sum.version_weights[version];
+            let weight = sum.version_weights[version];
+            header.weight = if header.list == ListKind::Rows { weight } else { -weight };
         }
         let outputs = vec![(output_weight, Formula::from_factors(factors, false))];
         let (circuit, groups) = (Circuit { columns, outputs }, self.column_groups.clone());

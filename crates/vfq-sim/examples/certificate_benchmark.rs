@@ -33,6 +33,7 @@ const NETWORK: NetworkId = NetworkId(Hash::ZERO);
 const OWNER: OwnerId = OwnerId(0);
 const OWNER_COUNT: u32 = 4_000;
 const APPENDED_ROW_COUNT: u64 = 250;
+const RETRACTED_ROW_COUNT: u64 = 8;
 
 #[derive(Parser)]
 struct Options {
@@ -53,6 +54,9 @@ struct Options {
     /// The number of pending retractions in the first root.
     #[arg(long, default_value_t = 0)]
     retractions: u64,
+    /// The number of appends that also retract some rows.
+    #[arg(long, default_value_t = 0)]
+    retracting_appends: usize,
     #[arg(long, default_value_t = 1)]
     threads: usize,
     /// Selects a supported instruction set. 0 is the fastest.
@@ -185,8 +189,23 @@ fn main() -> anyhow::Result<()> {
             Layout::default().plan_retractions(options.retractions),
         )?,
     };
-    let ranges = (0..options.appends).map(|version| get_end_row(version)..get_end_row(version + 1));
-    let appended = encode_ranges(ListKind::Rows, ranges.collect())?;
+    let count_retractions = |version: usize| {
+        options.retractions + version.min(options.retracting_appends) as u64 * RETRACTED_ROW_COUNT
+    };
+    let (mut appended, mut summaries, mut segment_counts) = (Vec::new(), Vec::new(), vec![0]);
+    for version in 0..options.appends {
+        let rows = get_end_row(version)..get_end_row(version + 1);
+        let retractions = count_retractions(version)..count_retractions(version + 1);
+        for (list, range) in ListKind::ALL.into_iter().zip([rows, retractions]) {
+            for segment in
+                encode_ranges(list, Vec::from_iter(Some(range).filter(|it| !it.is_empty())))?
+            {
+                summaries.push((list, segment.summary.clone()));
+                appended.push(segment);
+            }
+        }
+        segment_counts.push(appended.len());
+    }
     let list_summaries = |segments: &[EncodedSegment]| {
         Vec::from_iter(segments.iter().map(|segment| segment.summary.clone()))
     };
@@ -200,9 +219,14 @@ fn main() -> anyhow::Result<()> {
     let cells = measure_step("row index", || {
         let (mut index, mut scratch, mut all_cells) =
             (RowIndex::default(), Scratch::default(), Vec::new());
+        let mut first_row = 0;
         for (position, scan) in scans.iter().enumerate() {
-            index = index.extend(&schema, get_end_row(get_version(position)), |rows, visit| {
-                data.scan_rows(rows.start.max(options.retractions)..rows.end, None, visit)
+            let version = get_version(position);
+            if count_retractions(version) > first_row {
+                (index, first_row) = (RowIndex::default(), count_retractions(version));
+            }
+            index = index.extend(&schema, get_end_row(version), |rows, visit| {
+                data.scan_rows(rows.start.max(first_row)..rows.end, None, visit)
             })?;
             let mut cells = Vec::new();
             index.evaluate(scan, &schema, usize::MAX, &mut scratch, &mut cells)?;
@@ -228,11 +252,14 @@ fn main() -> anyhow::Result<()> {
         let mut preparer = ScanPreparer::new(&schema);
         Ok(scans.iter().map(|scan| preparer.prepare_scan(scan)).collect::<Result<Vec<_>, _>>()?)
     })?;
-    let summaries = list_summaries(&appended);
     let statement = measure_step("statement", || {
         let mut statement = Statement::new(0, first_root, &summaries);
         for (index, (scan, cells)) in prepared.iter().zip(&cells).enumerate() {
-            statement.add_result(ScanResult { scan, version: get_version(index), cells })?;
+            statement.add_result(ScanResult {
+                scan,
+                version: segment_counts[get_version(index)],
+                cells,
+            })?;
         }
         Ok(statement)
     })?;

@@ -6,6 +6,7 @@ use std::ops::Range;
 use rayon::prelude::*;
 use smallvec::SmallVec;
 use vfq_core::base_schema::SERVICE_DATE;
+use vfq_row_proof::ListKind;
 use vfq_row_proof::row_sum::{ONE, RowSumProver, Scalar, count_thresholds};
 
 use super::{ProverLimits, Result};
@@ -26,7 +27,8 @@ pub struct BoundDigit {
     pub eq_table: Vec<Scalar>,
 }
 
-/// Rows, by column. The weight of a row is `scale`, times its entry in any `weights`.
+/// Rows, by column. The weight of a row is `scale`, times its entry in any `weights`, which
+/// starts as -1 for a retraction.
 pub struct Batch {
     pub row_count: usize,
     /// The piece of each row in each dimension. It is empty once the dimension is bound.
@@ -46,8 +48,8 @@ pub struct BatchReader<'a> {
     pub date_dimension: Option<usize>,
     pub digits: Vec<BoundDigit>,
     rows: &'a RowSumProver<'a>,
-    /// The version piece of each chunk.
-    chunk_pieces: Vec<u32>,
+    /// The version piece, the list and the number of rows of each chunk.
+    chunks: Vec<(u32, ListKind, usize)>,
     /// For each column with few keys, the piece of each key.
     piece_tables: Vec<Vec<u32>>,
     /// The chunks of each batch, and the batch if it is cached.
@@ -156,15 +158,19 @@ impl<'a> BatchReader<'a> {
             4 * (plan.dimensions.len() + 2) + 8 * plan.measures.len() + size_of::<Scalar>();
         let max_row_count = (limits.memory_bytes / 4 / row_bytes).min(u32::MAX as usize / 2);
         let chunks = Vec::from_iter(
-            rows.list_chunks().map(|(version, count)| (plan.version_pieces[version], count)),
+            rows.list_chunks()
+                .map(|(list, version, count)| (plan.version_pieces[version], list, count)),
         );
         let (mut batches, mut start, mut row_count) = (Vec::new(), 0, 0);
-        for (index, &(piece, count)) in chunks.iter().enumerate() {
+        for (index, &(piece, list, count)) in chunks.iter().enumerate() {
             row_count += count;
-            let is_last = chunks.get(index + 1).is_none_or(|&(next_piece, next_count)| {
-                row_count + next_count > max_row_count
-                    || next_piece != piece && (piece == 0 || row_count >= MIN_VERSION_ROW_COUNT)
-            });
+            let is_last =
+                chunks.get(index + 1).is_none_or(|&(next_piece, next_list, next_count)| {
+                    row_count + next_count > max_row_count
+                        || next_piece != piece && piece == 0
+                        || (next_piece, next_list) != (piece, list)
+                            && row_count >= MIN_VERSION_ROW_COUNT
+                });
             if is_last {
                 batches.push((start..index + 1, None));
                 (start, row_count) = (index + 1, 0);
@@ -183,7 +189,7 @@ impl<'a> BatchReader<'a> {
             date_dimension: date_column.map(|column| column + 1),
             digits: Vec::new(),
             rows,
-            chunk_pieces: chunks.iter().map(|&(piece, _)| piece).collect(),
+            chunks,
             piece_tables: plan.columns.iter().map(tabulate_pieces).collect(),
             batches,
             free_row_count: max_row_count,
@@ -199,7 +205,7 @@ impl<'a> BatchReader<'a> {
     ) -> Result<()> {
         for index in 0..self.batches.len() {
             let chunks = self.batches[index].0.clone();
-            if !includes_first_rows && self.chunk_pieces[chunks.start] == 0 {
+            if !includes_first_rows && self.chunks[chunks.start].0 == 0 {
                 continue;
             }
             self.limits.check_cancellation()?;
@@ -231,13 +237,19 @@ impl<'a> BatchReader<'a> {
     }
 
     fn load_batch(&self, chunks: Range<usize>) -> Result<Batch> {
-        let row_counts = self.rows.list_chunks().take(chunks.end).skip(chunks.start);
-        let mut batch = self.create_batch(row_counts.map(|(_, count)| count).sum());
+        let own_chunks = &self.chunks[chunks.clone()];
+        let mut batch = self.create_batch(own_chunks.iter().map(|(.., count)| count).sum());
+        batch.weights = own_chunks.iter().any(|it| it.1 == ListKind::Retractions).then(Vec::new);
         for start in chunks.clone().step_by(LOADED_CHUNK_COUNT) {
             self.limits.check_cancellation()?;
             let indexes = (start..chunks.end.min(start + LOADED_CHUNK_COUNT)).into_par_iter();
-            for chunk in indexes.map(|index| self.load_chunk(index)).collect::<Result<Vec<_>>>()? {
+            let loaded = indexes.map(|index| self.load_chunk(index)).collect::<Result<Vec<_>>>()?;
+            for (chunk, &(_, list, _)) in loaded.into_iter().zip(&self.chunks[start..]) {
                 batch.row_count += chunk.row_count;
+                if let Some(weights) = &mut batch.weights {
+                    weights
+                        .resize(batch.row_count, if list == ListKind::Rows { ONE } else { -ONE });
+                }
                 batch.pieces.iter_mut().zip(chunk.pieces).for_each(|(all, new)| all.extend(new));
                 batch.keys.iter_mut().zip(chunk.keys).for_each(|(all, new)| all.extend(new));
             }
@@ -252,7 +264,7 @@ impl<'a> BatchReader<'a> {
         let rows = self.rows.read_chunk(index)?;
         let mut batch =
             Batch { row_count: rows.positions.len(), ..self.create_batch(rows.positions.len()) };
-        batch.pieces[VERSION].resize(batch.row_count, self.chunk_pieces[index]);
+        batch.pieces[VERSION].resize(batch.row_count, self.chunks[index].0);
         let columns = self.plan.columns.iter().zip(&self.piece_tables);
         for ((column, table), pieces) in columns.zip(&mut batch.pieces[1..]) {
             let words = rows.get_words(column.format);

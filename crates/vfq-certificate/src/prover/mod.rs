@@ -21,7 +21,7 @@ use vfq_row_proof::{CommittedRows, Lists, SegmentSource};
 
 use self::batch::BatchReader;
 use self::reduction::Reduction;
-use crate::certificate::{Certificate, SectionProof};
+use crate::certificate::{CERTIFICATE_VERSION, Certificate, SectionProof};
 use crate::cost::PIECE_MEMORY_BYTES;
 use crate::error::ProveError;
 use crate::plan::Plan;
@@ -78,7 +78,8 @@ pub fn prove_statement(
         rounds,
         arguments: arguments.iter().map(Vec::as_slice).collect(),
     });
-    Ok(encode(&Certificate::V1(proofs.collect())))
+    let certificate: Certificate = (CERTIFICATE_VERSION, proofs.collect());
+    Ok(encode(&certificate))
 }
 
 /// Returns the fields of a [`SectionProof`].

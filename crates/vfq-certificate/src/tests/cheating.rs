@@ -11,7 +11,7 @@ use vfq_core::value_set::ValueSet;
 use vfq_row_proof::row_sum::{ONE, Scalar};
 
 use super::honest::sample_period;
-use super::period::{Claim, Period, build_rows, count_rows};
+use super::period::{Change, Claim, Period, build_rows, count_rows};
 use super::random::build_wide_schema;
 use super::{Secret, run_malicious_prover};
 use crate::*;
@@ -171,7 +171,21 @@ fn retracted_row_does_not_count() {
     assert_rejected(&period, &[period.edit_cells(&period.evaluate_scan(&scan, 0), add_row)]);
 }
 
-/// If retractions had negative weights, the unclaimed ages 22 and 40 would cancel.
+#[test]
+fn row_counts_until_its_retraction() {
+    let rows = build_rows(AGE, [21, 21, 21, 22, 21, 22]);
+    let changes = [Change::Retract(vec![0]), Change::AppendUpTo(6), Change::Retract(vec![4])];
+    let period = Period::with_changes(&build_base_schema(), &rows, (4, &[]), &changes);
+    let claims = Vec::from_iter((0..4).map(|version| shift_count(&period, version, 0)));
+    period.assert_certifies(&claims);
+    for version in 0..4 {
+        let mut claims = claims.clone();
+        claims[version] = shift_count(&period, version, -1);
+        assert_rejected(&period, &claims);
+    }
+}
+
+/// Retractions have negative weights, so without marks the unclaimed ages 22 and 40 would cancel.
 #[test]
 fn unmatched_retraction_hides_no_live_row() {
     let schema = build_base_schema();

@@ -6,12 +6,15 @@ use std::time::Duration;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use vfq_core::base_schema::{AGE, DAYS_SUPPLY, DISPENSE_AMOUNT, SERVICE_DATE, build_base_schema};
-use vfq_core::ids::{AttributeId, MemberId};
+use vfq_core::base_schema::{
+    AGE, DAYS_SUPPLY, DIAGNOSIS_CODE, DISPENSE_AMOUNT, SERVICE_DATE, build_base_schema,
+};
+use vfq_core::ids::{AttributeId, MemberId, OwnerId};
 use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::RowScan;
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_core::value_set::ValueSet;
+use vfq_replica::testing::TestRegistry;
 
 use super::period::{Period, build_rows, count_rows};
 use super::random::Sampler;
@@ -95,6 +98,23 @@ fn greedy_analysts_stay_within_the_capacity_and_leave_a_share_to_another() {
         assert!(matches!(last, Err(BudgetError::CpuTime { .. })), "{last:?}");
         assert!((PERIOD * 3 / 4..PERIOD).contains(&get_charged_time(budget)));
         charge_scan(budget, analyst_count, &sum_amounts(1 << 19, 0..20_000)).unwrap();
+    }
+}
+
+#[test]
+fn leader_admits_a_thousand_code_lists_a_second() {
+    let (span, capacity) = (SpanSize::estimate(None, ROW_COUNT), Capacity::for_leader(PERIOD));
+    let codes = (0..40).map(|index| ValueSet::single(format!("E11.{index:02}").as_str().into()));
+    let scan =
+        count_rows(Predicate::In(DIAGNOSIS_CODE, ValueSet::union_all(&Vec::from_iter(codes))));
+    let (mut budget, mut load) =
+        (Budget::default(), ScanLoad::estimate(&scan, &build_base_schema(), &span));
+    for index in 0..1_000 * PERIOD.as_secs() as u32 {
+        budget
+            .charge_scans([MemberId(index % 800)], [(&load, &span)].into_iter(), &capacity)
+            .unwrap();
+        // Known thresholds cost nothing, and looking them up would take most of this test's time.
+        load.thresholds.clear();
     }
 }
 
@@ -263,23 +283,27 @@ fn leader_pools_short_periods_and_charges_literals_again_in_each() {
 }
 
 #[test]
-#[should_panic(expected = "the result after retraction 5 is withheld")]
-fn known_issue_large_owner_answers_after_each_retraction_of_a_burst() {
+fn large_owner_answers_after_each_retraction_of_a_burst() {
     let conditions = (0..9).map(|id| {
         Predicate::In(AttributeId(id), ValueSet::single(vfq_core::value::Value::Null).complement())
     });
     let load = build_large_load(&count_rows(Predicate::and(conditions)), 1, 1, 1);
     let budget = &mut Budget::default();
-    for number in 1..=vfq_core::state::RETRACTION_BURST_COUNT {
-        let span = SpanSize::new(number, false, LARGE_ROW_COUNT, LARGE_ROW_COUNT / 256);
+    let (mut root, _) = TestRegistry::new(1).build_root(OwnerId(0), 1);
+    root.counters.page_count = LARGE_ROW_COUNT / 256;
+    for number in 0..=vfq_core::state::RETRACTION_BURST_COUNT {
+        (root.version, root.row_count) = (number, LARGE_ROW_COUNT - number);
+        root.counters.retracted_count = number;
+        let span = SpanSize::from_root(0, None, &root);
         let result = charge_large_owner(budget, &load, &span);
         assert!(result.is_ok(), "the result after retraction {number} is withheld: {result:?}");
     }
+    // One section of nine columns, with its marks.
+    assert_eq!(Duration::from_nanos(budget.get_charges()[1].time_ns).as_secs(), 261);
 }
 
 #[test]
-#[should_panic(expected = "Upload")]
-fn known_issue_large_owner_answers_on_a_column_of_distinct_values() {
+fn large_owner_answers_on_a_column_of_distinct_values() {
     let load = build_large_load(&sum_attribute(9), 1, LARGE_ROW_COUNT, LARGE_ROW_COUNT);
     let span = SpanSize::new(0, false, LARGE_ROW_COUNT, 0);
     charge_large_owner(&mut Budget::default(), &load, &span).unwrap();

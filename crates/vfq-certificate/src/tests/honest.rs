@@ -14,7 +14,7 @@ use vfq_core::row_scan::{Partition, RowGrouping, RowScan};
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_core::value_set::ValueSet;
 
-use super::period::{Claim, Period, build_rows, count_rows};
+use super::period::{Change, Claim, Period, build_rows, count_rows};
 use super::random::{Sampler, build_wide_schema};
 use crate::*;
 
@@ -51,6 +51,36 @@ fn random_periods_certify_the_results_of_the_row_index() {
         let period = Period::new(&sampler.schema, &rows, &ends, &retracted);
         let claims = sample_claims(&mut sampler, &period, [1, 3, 60, 200][seed as usize / 2 % 4]);
         println!("seed {seed}, ends {ends:?}, {} claims", claims.len());
+        period.assert_certifies(&claims);
+    }
+}
+
+#[test]
+fn retractions_between_results_certify_in_one_statement() {
+    for seed in 0..12 {
+        let schema = if seed % 2 == 0 { build_base_schema() } else { build_wide_schema() };
+        let mut sampler = Sampler::new(seed, schema);
+        let (rng, first_end) = (&mut sampler.rng, [1, 300, 700][seed as usize % 3]);
+        let (mut end, mut changes) = (first_end, Vec::new());
+        let retracted = (0..end as u32).choose_multiple(rng, seed as usize / 3 % 2 * 9);
+        let mut live = Vec::from_iter((0..end as u32).filter(|row| !retracted.contains(row)));
+        for _ in 0..10 {
+            let count = rng.random_range(1..300);
+            if live.is_empty() || rng.random_bool(0.4) {
+                live.extend(end as u32..(end + count) as u32);
+                end += count;
+                changes.push(Change::AppendUpTo(end));
+            } else {
+                let rows = live.iter().copied().choose_multiple(rng, count);
+                live.retain(|row| !rows.contains(row));
+                changes.push(Change::Retract(rows));
+            }
+        }
+        let rows = sampler.sample_rows(end, end / 2);
+        let period =
+            Period::with_changes(&sampler.schema, &rows, (first_end, &retracted), &changes);
+        let claims = sample_claims(&mut sampler, &period, [1, 3, 60, 200][seed as usize / 3]);
+        println!("seed {seed}, {} claims", claims.len());
         period.assert_certifies(&claims);
     }
 }

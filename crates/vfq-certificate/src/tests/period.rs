@@ -10,6 +10,7 @@ use vfq_core::row_scan::{CellCodec, Cells, RowScan};
 use vfq_core::schema::Attribute;
 use vfq_core::value::Value;
 use vfq_index::{RowIndex, Scratch};
+use vfq_row_proof::row_sum::AppendedSegment;
 use vfq_row_proof::{
     BlindingKey, CommittedRows, EncodedSegment, Layout, ListKind, Lists, RootContext,
     SegmentLocation, SegmentSummary, encode_segment,
@@ -30,7 +31,14 @@ pub struct LoggedPeriod {
     pub schema: Vec<Attribute>,
     pub id: u64,
     pub first_root: RootContext,
-    pub appended: Vec<SegmentSummary>,
+    pub appended: Vec<AppendedSegment>,
+}
+
+/// One appended segment.
+pub enum Change {
+    AppendUpTo(usize),
+    /// The indexes of the rows.
+    Retract(Vec<u32>),
 }
 
 pub struct Period {
@@ -62,6 +70,17 @@ impl Period {
     /// The first root has `rows` up to `ends[0]`, and a retraction of each of `retracted`. Each
     /// later end appends a segment.
     pub fn new(schema: &[Attribute], rows: &RowBatch, ends: &[usize], retracted: &[u32]) -> Self {
+        let changes = Vec::from_iter(ends[1..].iter().map(|&end| Change::AppendUpTo(end)));
+        Self::with_changes(schema, rows, (ends[0], retracted), &changes)
+    }
+
+    /// The first root has `rows` up to `first_end`, and a retraction of each of `retracted`.
+    pub fn with_changes(
+        schema: &[Attribute],
+        rows: &RowBatch,
+        (first_end, retracted): (usize, &[u32]),
+        changes: &[Change],
+    ) -> Self {
         let key = BlindingKey::derive(&[3; 32], NETWORK, OWNER);
         let encode_range = |list, rows: &RowBatch, range: Range<usize>| {
             let (indexes, row_count) = (range.start as u64..range.end as u64, range.len() as u64);
@@ -72,21 +91,37 @@ impl Period {
         let retractions =
             encode_range(ListKind::Retractions, &rows.take_rows(retracted), 0..retracted.len());
         let first_segments = Lists {
-            rows: [0..ends[0] / 8, ends[0] / 8..ends[0]]
+            rows: [0..first_end / 8, first_end / 8..first_end]
                 .into_iter()
                 .filter_map(encode_rows)
                 .collect(),
             retractions: Vec::from_iter(retractions),
         };
-        let appended_segments =
-            Vec::from_iter(ends.windows(2).filter_map(|ends| encode_rows(ends[0]..ends[1])));
-        let build_index = |&end: &usize| {
+        let build_index = |end: usize, retracted: &[u32]| {
             let live = Vec::from_iter((0..end as u32).filter(|row| !retracted.contains(row)));
             let live = rows.take_rows(&live);
             let read_rows =
                 |range, visit: &mut dyn FnMut(&RowBatch)| live.scan_rows(range, None, visit);
             RowIndex::default().extend(schema, live.row_count as u64, read_rows).unwrap()
         };
+        let (mut end, mut retracted) = (first_end, retracted.to_vec());
+        let (mut indexes, mut appended, mut appended_segments) =
+            (vec![build_index(end, &retracted)], Vec::new(), Vec::new());
+        for change in changes {
+            let (list, segment) = match change {
+                &Change::AppendUpTo(next_end) => {
+                    (ListKind::Rows, encode_rows(std::mem::replace(&mut end, next_end)..next_end))
+                }
+                Change::Retract(indexes) => {
+                    retracted.extend(indexes);
+                    let list = ListKind::Retractions;
+                    (list, encode_range(list, &rows.take_rows(indexes), 0..indexes.len()))
+                }
+            };
+            appended.extend(segment.iter().map(|segment| (list, segment.summary.clone())));
+            appended_segments.extend(segment);
+            indexes.push(build_index(end, &retracted));
+        }
         let layouts = first_segments.map(|segments| Layout { segments: list_summaries(segments) });
         let (row_count, commitment) = (layouts.row_count(), layouts.compute_commitment());
         let logged = LoggedPeriod {
@@ -99,14 +134,9 @@ impl Period {
                 row_count,
                 commitment,
             },
-            appended: list_summaries(&appended_segments),
+            appended,
         };
-        Self {
-            logged,
-            first_segments,
-            appended_segments,
-            indexes: ends.iter().map(build_index).collect(),
-        }
+        Self { logged, first_segments, appended_segments, indexes }
     }
 
     /// Returns the true claim of `scan` at `version`.

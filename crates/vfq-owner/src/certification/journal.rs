@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use parking_lot::Mutex;
+use vfq_certificate::ScanCache;
 use vfq_core::encoding::encode_into;
 use vfq_core::hash::Hash;
 use vfq_core::round::{ResultRoot, RoundId};
@@ -106,19 +106,23 @@ impl ReplyJournal {
 
 impl JournalSnapshot {
     /// Returns the replies with the digests in `missing`, and removes those from it.
-    pub(super) fn find_replies(&self, missing: &mut HashSet<Hash>) -> Replies {
+    pub(super) fn find_replies(
+        &self,
+        missing: &mut HashSet<Hash>,
+        scans: &mut ScanCache,
+    ) -> Replies {
         let records = self.0.iter().flat_map(|bytes| decode_items(bytes));
-        let convert_item = |&(_, compressed, cells): &JournalItem| {
-            let mut scan = Vec::new();
-            expand_scan(compressed, &mut scan);
-            (scan.into(), Bytes::copy_from_slice(cells))
-        };
         let replies = records.filter_map(|record| {
             let (root, items): (ResultRoot, Vec<JournalItem>) = record.ok()?;
             let positions = Vec::from_iter(items.iter().map(|&(position, ..)| position));
             let digest = missing.take(&compute_reply_digest(&root, &positions))?;
-            let (round, results) = (root.lane.round, items.iter().map(convert_item).collect());
-            Some((digest, Reply { round, owner_root: root.owner_root, results }))
+            let mut reply = Reply::new(&root);
+            for (_, compressed, cells) in items {
+                let mut scan = Vec::new();
+                expand_scan(compressed, &mut scan);
+                reply.add_result(scans, &scan, cells);
+            }
+            Some((digest, reply))
         });
         replies.collect()
     }
@@ -134,16 +138,21 @@ impl Drop for Chunk {
 
 #[cfg(test)]
 mod tests {
+    use vfq_core::base_schema::build_base_schema;
+    use vfq_core::encoding::encode;
     use vfq_core::ids::OwnerId;
+    use vfq_core::predicate::Predicate;
     use vfq_core::round::{Lane, LaneId};
+    use vfq_core::row_scan::RowScan;
     use vfq_protocol::rounds::compress_scan;
 
     use super::*;
 
     #[test]
     fn returns_listed_replies_until_it_is_full_and_releases_its_memory() {
-        let memory = JournalMemory::default();
-        let (journal, scan) = (ReplyJournal::new(memory.clone()), compress_scan(b"scan"));
+        let (memory, scans) = (JournalMemory::default(), &mut ScanCache::new(&build_base_schema()));
+        let scan = encode(&RowScan::new(Predicate::TRUE, Vec::new(), Vec::new()));
+        let (journal, scan) = (ReplyJournal::new(memory.clone()), compress_scan(&scan));
         let record_round = |round, cell_bytes| {
             let (lane, hash) = (LaneId { round: RoundId(round), lane: Lane::Fast }, Hash::ZERO);
             let root = ResultRoot {
@@ -159,11 +168,11 @@ mod tests {
         let digests =
             [(0, 1), (1, 2), (2, MAX_OWNER_BYTES), (3, 1)].map(|it| record_round(it.0, it.1));
         let mut missing = HashSet::from([digests[1], digests[3]]);
-        let replies = journal.create_snapshot().find_replies(&mut missing);
-        assert_eq!(replies[&digests[1]].results, [(Bytes::from("scan"), vec![7; 2].into())]);
+        let replies = journal.create_snapshot().find_replies(&mut missing, scans);
+        assert_eq!(Vec::from_iter(replies[&digests[1]].results.iter().map(|it| &*it.1)), [[7; 2]]);
         assert!(replies.len() + missing.len() == 2 && !replies.contains_key(&digests[0]));
         let mut missing = HashSet::from([record_round(4, CHUNK_BYTES)]);
-        assert!(journal.create_snapshot().find_replies(&mut missing).is_empty());
+        assert!(journal.create_snapshot().find_replies(&mut missing, scans).is_empty());
         journal.remove_through(RoundId(1));
         assert!(memory.load(Ordering::Relaxed) > MAX_OWNER_BYTES);
         drop(journal);

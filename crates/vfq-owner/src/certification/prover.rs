@@ -3,16 +3,15 @@
 //! Segments are a function of the stored rows, so the owner retains none for a period. It encodes
 //! those again that a merge or a compaction has replaced.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tokio_util::sync::CancellationToken;
-use vfq_certificate::{
-    PeriodSegments, ProveError, ProverLimits, ScanCache, SpanRows, prove_statement,
-};
+use vfq_certificate::{PeriodSegments, ProveError, ProverLimits, SpanRows, prove_statement};
 use vfq_core::encoding::{decode, encode};
 use vfq_core::keys::Signable;
-use vfq_core::root::OwnerRoot;
+use vfq_core::root::{OwnerRoot, RowCounters};
 use vfq_core::round::RoundId;
 use vfq_panic::catch_panic;
 use vfq_protocol::certification::{Listing, MAX_SAMPLE_COUNT, Sample, Span};
@@ -32,7 +31,6 @@ pub struct ListingProver {
     state: VerifiedOwnerState,
     listing: Listing,
     replies: Replies,
-    scans: ScanCache,
 }
 
 impl ListingProver {
@@ -45,7 +43,7 @@ impl ListingProver {
         if listing.samples.len() > MAX_SAMPLE_COUNT {
             return Err(InvalidListing("it has too many samples"));
         }
-        Ok(Self { scans: ScanCache::new(state.catalog().attributes()), state, listing, replies })
+        Ok(Self { state, listing, replies })
     }
 
     /// Completes `proofs`: the certificate of each span, and then the row proof of each sample.
@@ -79,19 +77,18 @@ impl ListingProver {
         // Releasing the replies of a period would delay the rounds on this thread.
         let proofs = proofs.clone();
         let job = context.run_job(Queue::Certificate, move |_| {
-            let Self { replies, scans: _scans, .. } = self;
-            Ok((encode(&proofs).into(), replies.into_values().map(|reply| reply.round).max()))
+            Ok((encode(&proofs).into(), self.replies.into_values().map(|reply| reply.round).max()))
         });
         Ok(job.await?)
     }
 
     fn prove_span(
-        &mut self,
+        &self,
         context: &Context,
         index: usize,
         cancellation: &CancellationToken,
     ) -> Result<Bytes, CertificationError> {
-        let Self { state, listing, replies, scans } = self;
+        let Self { state, listing, replies } = self;
         let (network, schema) = (state.catalog().network(), state.catalog().attributes());
         let keys = context.identity.list_public_keys(state.record());
         let Span { roots, replies: digests } = &listing.spans[index];
@@ -110,18 +107,14 @@ impl ListingProver {
         let store = SegmentStore { context, schema, cancellation, pin: own_segments.as_ref() };
         let (mut rows, mut appended) = (select_rows(context, commitment.purged_count), Vec::new());
         for [previous, root] in roots.array_windows() {
-            let segments = encode_appended_rows(store, &mut rows, &previous.body, &root.body)?;
+            let segments = encode_appended_segments(store, &mut rows, &previous.body, &root.body)?;
             let summaries = Vec::from_iter(segments.iter().map(|segment| segment.summary.clone()));
             span_rows.push_root(&root.body, &summaries);
             appended.extend(segments);
         }
-        let mut results = Vec::new();
-        for reply in digests.iter().map(|digest| &replies[digest]) {
-            results.extend(reply.results.iter().filter_map(|(scan, cells)| {
-                Some((reply.owner_root, scans.prepare_scan(scan)?, &cells[..]))
-            }));
-        }
-        let results = results.iter().map(|(root, scan, cells)| (*root, scan, *cells));
+        let results = digests.iter().map(|digest| &replies[digest]).flat_map(|reply| {
+            reply.results.iter().map(|(scan, cells)| (reply.owner_root, scan, &cells[..]))
+        });
         let statement =
             span_rows.build_statement(listing.period, results).map_err(ProveError::from)?;
         let appended = &Vec::from_iter(appended.iter().map(|it| it as &dyn SegmentSource));
@@ -151,7 +144,7 @@ impl ListingProver {
         let Sample { root, reply, scan } = &self.listing.samples[index];
         let (state, reply) = (&self.state, &self.replies[reply]);
         let is_signed = reply.owner_root == root.body.compute_digest(state.catalog().network())
-            && reply.results.iter().any(|(signed_scan, _)| signed_scan == scan);
+            && reply.uncovered_scans.iter().any(|signed_scan| **signed_scan == **scan);
         let scan = decode(scan).ok().filter(|_| is_signed);
         let scans = [scan.ok_or(InvalidListing("the owner has not signed a sample"))?];
         let (version, scans) = (root.body.version, (&scans[..], &[][..], Objective::Size));
@@ -171,17 +164,18 @@ impl ListingProver {
 
 /// Encodes the segments that `root` has appended to `previous`. A stored one may have the same
 /// location and other content, and no commitment would show that.
-fn encode_appended_rows(
+fn encode_appended_segments(
     store: SegmentStore,
     rows: &mut PurgedRows,
     previous: &OwnerRoot,
     root: &OwnerRoot,
 ) -> Result<Vec<EncodedSegment>, CertificationError> {
     let (start, end) = (previous.count_appended_rows(), root.count_appended_rows());
-    let purged_count = previous.counters.purged_count;
-    if (previous.version + 1, previous.counters.retracted_count)
-        != (root.version, root.counters.retracted_count)
+    let RowCounters { retracted_count, purged_count, .. } = previous.counters;
+    // Only a root that clears purges its own retractions.
+    if previous.version + 1 != root.version
         || start > end
+        || !(root.counters.purged_count..=root.counters.retracted_count).contains(&retracted_count)
     {
         return Err(InvalidListing("a root does not only append to the one before"));
     }
@@ -194,9 +188,14 @@ fn encode_appended_rows(
     if rows.get_purged_count() != purged_count {
         *rows = select_rows(store.context, purged_count);
     }
-    let row_counts =
-        Layout::default().plan_append(end - start).into_iter().map(|it| it.end - it.start);
-    let locations = rows.locate_segments(ListKind::Rows, start - purged_count, row_counts);
+    let locate_segments = |list, start: u64, ranges: Vec<Range<u64>>| {
+        rows.locate_segments(list, start - purged_count, ranges.iter().map(|it| it.end - it.start))
+    };
+    let retraction_ranges =
+        Layout::default().plan_retractions(root.counters.retracted_count - retracted_count);
+    let mut locations =
+        locate_segments(ListKind::Rows, start, Layout::default().plan_append(end - start));
+    locations.extend(locate_segments(ListKind::Retractions, retracted_count, retraction_ranges));
     let key = &store.context.identity.blinding_key;
     let segments =
         locations.iter().map(|location| rows.encode_segment(key, store.schema, location));

@@ -7,12 +7,12 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tokio::time::Instant;
+use vfq_certificate::{PreparedScan, ScanCache};
 use vfq_core::hash::Hash;
 use vfq_core::ids::MemberId;
 use vfq_core::keys::PublicKey;
-use vfq_core::round::RoundId;
+use vfq_core::round::{ResultRoot, RoundId};
 use vfq_protocol::certification::{Listing, SignedReply};
 
 use super::CertificationError;
@@ -31,8 +31,10 @@ pub struct Reply {
     pub round: RoundId,
     /// The digest of the owner's root.
     pub owner_root: Hash,
-    /// Each encoded scan with its cells.
-    pub results: Vec<(Bytes, Bytes)>,
+    /// Each scan that certificates cover, with its cells.
+    pub results: Vec<(Arc<PreparedScan>, Box<[u8]>)>,
+    /// The encoding of each other scan. Only these can be samples.
+    pub uncovered_scans: Vec<Box<[u8]>>,
 }
 
 /// Replies by their digests.
@@ -59,14 +61,15 @@ pub async fn collect_replies<'a>(
             break listing;
         }
     };
+    let state = context.coordinators.wait_for_state(|_| true).await;
     let journal = context.link_service.journal.create_snapshot();
+    let mut scans = ScanCache::new(state.catalog().attributes());
     let read_journal = context.run_job(Queue::Certificate, move |_| {
         let mut missing = HashSet::from_iter(listing.list_replies().copied());
-        let replies = journal.find_replies(&mut missing);
-        Ok((listing, replies, Vec::from_iter(missing)))
+        let replies = journal.find_replies(&mut missing, &mut scans);
+        Ok((listing, replies, Vec::from_iter(missing), scans))
     });
-    let (listing, mut replies, missing) = read_journal.await?;
-    let state = context.coordinators.wait_for_state(|_| true).await;
+    let (listing, mut replies, missing, mut scans) = read_journal.await?;
     let keys = context.identity.list_public_keys(state.record());
     let (mut missing, mut fetched_bytes) = (&missing[..], 0);
     while !missing.is_empty() {
@@ -75,35 +78,58 @@ pub async fn collect_replies<'a>(
         let (page, digests, keys) =
             (route.fetch_replies(period, digests).await, digests.to_vec(), keys.clone());
         let check_page = context.run_job(Queue::Certificate, move |context| {
-            let check_reply = |(digest, reply): (Hash, SignedReply)| {
+            let check_reply = |(digest, signed): (Hash, SignedReply)| {
                 let network = context.identity.trust.network();
-                let is_valid = reply.compute_digest() == digest
-                    && keys.iter().any(|key| reply.is_signed_by(network, key));
-                is_valid.then(|| (digest, reply.into())).ok_or(RouteError::InvalidResponse)
+                if signed.compute_digest() != digest
+                    || !keys.iter().any(|key| signed.is_signed_by(network, key))
+                {
+                    return Err(RouteError::InvalidResponse);
+                }
+                let (mut reply, mut size_bytes) = (Reply::new(&signed.root.body), 0);
+                for (_, scan, cells) in signed.list_cells() {
+                    reply.add_result(&mut scans, scan, cells);
+                    size_bytes += scan.len() + cells.len();
+                }
+                Ok((digest, reply, size_bytes))
             };
-            Ok(page.and_then(|page| digests.into_iter().zip(page).map(check_reply).collect()))
+            let page = page.and_then(|page| {
+                digests.into_iter().zip(page).map(check_reply).collect::<Result<Vec<_>, _>>()
+            });
+            Ok((page, scans))
         });
-        let page: Option<Vec<(Hash, Reply)>> =
-            routes.record_result(start_time, check_page.await?)?;
-        for (digest, reply) in page.into_iter().flatten() {
-            let sizes = reply.results.iter().map(|(scan, cells)| scan.len() + cells.len());
-            (missing, fetched_bytes) = (&missing[1..], fetched_bytes + sizes.sum::<usize>());
+        let page;
+        (page, scans) = check_page.await?;
+        for (digest, reply, size_bytes) in
+            routes.record_result(start_time, page)?.into_iter().flatten()
+        {
+            (missing, fetched_bytes) = (&missing[1..], fetched_bytes + size_bytes);
             replies.insert(digest, reply);
         }
         if quorum == Quorum::Minority && fetched_bytes > MAX_MINORITY_BYTES {
             return Err(CertificationError::InvalidListing("its replies are too large"));
         }
     }
+    // Releasing the conditions of a period would delay the rounds on this thread.
+    context
+        .run_job(Queue::Certificate, |_| {
+            drop(scans);
+            Ok(())
+        })
+        .await?;
     Ok((listing, replies))
 }
 
-impl From<SignedReply> for Reply {
-    fn from(reply: SignedReply) -> Self {
-        let results = reply
-            .list_cells()
-            .map(|(_, scan, cells)| (scan.clone(), Bytes::copy_from_slice(cells)));
-        let root = &reply.root.body;
-        Self { round: root.lane.round, owner_root: root.owner_root, results: results.collect() }
+impl Reply {
+    pub fn new(root: &ResultRoot) -> Self {
+        let (results, uncovered_scans) = Default::default();
+        Self { round: root.lane.round, owner_root: root.owner_root, results, uncovered_scans }
+    }
+
+    pub fn add_result(&mut self, scans: &mut ScanCache, encoded_scan: &[u8], cells: &[u8]) {
+        match scans.prepare_scan(encoded_scan) {
+            Some(scan) => self.results.push((scan, cells.into())),
+            None => self.uncovered_scans.push(encoded_scan.into()),
+        }
     }
 }
 

@@ -267,7 +267,9 @@ async fn certifies_across_merges_attributes_retractions_compaction_and_a_new_key
     certified.network.wait_for_compaction().await;
     model.load(&owner, generate_batch(40), []).await.unwrap();
     certified.run_round(&group_by(&[AGE, SEX])).await;
-    assert_eq!(certified.assert_certification(&CERTIFIERS).await, 2);
+    model.load(&owner, generate_batch(0), [4, 20_002]).await.unwrap();
+    certified.run_round(&group_by(&[SEX, attribute])).await;
+    assert_eq!(certified.assert_certification(&CERTIFIERS).await, 1);
     assert_eq!(certified.certifiers.lock().fetched_count, 0);
     wait_until(|| owner.get_status().certification.due_period_count == 0).await;
 

@@ -3,6 +3,7 @@
 use ark_ff::batch_inversion;
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::chunks::OpenedChunk;
 use super::commit::{Page, commit_pages};
@@ -23,40 +24,51 @@ pub struct Matcher {
     /// A random factor for each slot of each column group.
     factors: Vec<[u128; PAGE_SLOT_COUNT]>,
     index_by_fingerprint: FxHashMap<u128, u32>,
-    /// The number of retractions with each fingerprint that no row has matched yet.
-    unmatched_counts: Vec<u64>,
+    /// For each fingerprint, the mark that each retraction without a row so far will give its row.
+    unmatched_marks: Vec<SmallVec<[u8; 8]>>,
 }
 
 impl Matcher {
     pub fn new(group_count: usize) -> Self {
         let factors = (0..group_count).map(|_| rand::random()).collect();
-        Self { factors, index_by_fingerprint: FxHashMap::default(), unmatched_counts: Vec::new() }
+        Self { factors, index_by_fingerprint: FxHashMap::default(), unmatched_marks: Vec::new() }
     }
 
     pub fn add_retractions(&mut self, chunks: &[OpenedChunk]) {
+        self.add_marked_retractions(chunks, CANCELLED);
+    }
+
+    /// Adds retractions whose rows get `mark`. They are matched before those of earlier calls.
+    pub fn add_marked_retractions(&mut self, chunks: &[OpenedChunk], mark: u8) {
         let fingerprints: Vec<_> =
             chunks.par_iter().map(|chunk| self.list_fingerprints(chunk)).collect();
         for fingerprint in fingerprints.into_iter().flatten() {
             let index = *self.index_by_fingerprint.entry(fingerprint).or_insert_with(|| {
-                self.unmatched_counts.push(0);
-                self.unmatched_counts.len() as u32 - 1
+                self.unmatched_marks.push(SmallVec::new());
+                self.unmatched_marks.len() as u32 - 1
             });
-            self.unmatched_counts[index as usize] += 1;
+            self.unmatched_marks[index as usize].push(mark);
         }
     }
 
     /// Cancels a row of `chunks` for each unmatched retraction that equals one.
     pub fn mark_rows(&mut self, chunks: &[OpenedChunk]) -> Vec<Marks> {
-        self.mark_chunks(chunks, LIVE, CANCELLED)
+        self.mark_chunks(chunks, LIVE, Some)
     }
 
     /// Marks the retractions of `chunks`, after all rows.
     pub fn mark_retractions(&mut self, chunks: &[OpenedChunk]) -> Vec<Marks> {
-        self.mark_chunks(chunks, MATCHED, UNMATCHED)
+        self.mark_chunks(chunks, MATCHED, |_| Some(UNMATCHED))
     }
 
-    /// A row gets `counted_mark` if it lowers one of `unmatched_counts`.
-    fn mark_chunks(&mut self, chunks: &[OpenedChunk], mark: u8, counted_mark: u8) -> Vec<Marks> {
+    /// Gives each row `mark`, unless `select_mark` returns another for the mark of the next equal
+    /// unmatched retraction. That retraction is then removed.
+    pub fn mark_chunks(
+        &mut self,
+        chunks: &[OpenedChunk],
+        mark: u8,
+        select_mark: impl Fn(u8) -> Option<u8>,
+    ) -> Vec<Marks> {
         let find_candidates = |chunk| {
             if self.index_by_fingerprint.is_empty() {
                 return Vec::new();
@@ -70,8 +82,11 @@ impl Matcher {
         let mark_chunk = |(chunk, candidates): (&OpenedChunk, Vec<(usize, usize)>)| {
             let mut marks = vec![mark; chunk.row_count()];
             for (row, index) in candidates {
-                if let Some(count) = self.unmatched_counts[index].checked_sub(1) {
-                    (self.unmatched_counts[index], marks[row]) = (count, counted_mark);
+                if let Some(selected) =
+                    self.unmatched_marks[index].last().and_then(|&it| select_mark(it))
+                {
+                    marks[row] = selected;
+                    self.unmatched_marks[index].pop();
                 }
             }
             expose_to_tests!(Marks(&mut marks));
@@ -128,11 +143,14 @@ pub fn compute_series_sum(Series { table, numerator, denominator }: &Series) -> 
                 continue;
             }
             let offset = numerator.row_terms[chunk];
-            let neutral_mark = if offset == ZERO { LIVE } else { UNMATCHED };
+            let neutral_mark = [LIVE, UNMATCHED]
+                .into_iter()
+                .find(|&mark| offset + Scalar::from(mark) == ZERO)
+                .map(u64::from);
             let marks = &table.get_slot(chunk, numerator.slot_weights[0].0);
             let mut values = None;
             for (row, &mark) in marks[..table.row_counts[chunk]].iter().enumerate() {
-                if mark != u64::from(neutral_mark) {
+                if Some(mark) != neutral_mark {
                     let values = values.get_or_insert_with(|| {
                         let mut values = vec![Packed::default(); CHUNK_PACKED_COUNT];
                         table.evaluate_chunk(denominator, chunk, &mut values);

@@ -10,11 +10,11 @@ use super::segment::{SegmentReader, SegmentSource};
 use crate::column::ColumnFormat;
 use crate::error::ProveError;
 use crate::field::Scalar;
-use crate::layout::{Lists, SegmentSummary};
-use crate::marks::{LIVE, UNMATCHED};
-use crate::row_sum::{OpenedRows, RowOpening, RowScope, RowSum};
+use crate::layout::{ListKind, Lists, SegmentSummary};
+use crate::marks::LIVE;
+use crate::row_sum::{MarkRange, OpenedRows, RowOpening, RowScope, RowSum};
 
-/// The segments of a [`RowScope`], with every retraction matched to a row of its root.
+/// The segments of a [`RowScope`], with every retraction matched to an earlier row.
 pub struct RowSumProver<'a> {
     /// What the verifier needs first.
     pub opening: RowOpening,
@@ -23,12 +23,17 @@ pub struct RowSumProver<'a> {
     /// The column groups that the scope requests.
     requested_groups: Vec<u32>,
     chunks: Vec<OpenedChunk<'a>>,
-    row_chunk_count: usize,
+    /// The number of chunks before those of the root's retractions.
+    listed_chunk_count: usize,
+    /// The mark of the root's retractions, if it has any.
+    pending_mark: Option<u8>,
     marks: Vec<Marks>,
     mark_pages: Vec<Page>,
 }
 
-/// The rows of one chunk that no retraction cancels.
+type MarkedSegment<'a> = (ListKind, SegmentReader<'a>, MarkRange);
+
+/// The rows of one chunk that no retraction of the root cancels.
 pub struct LiveRows<'a> {
     /// Their positions in the chunk.
     pub positions: Vec<usize>,
@@ -53,74 +58,110 @@ impl<'a> RowSumProver<'a> {
         appended_sources: &'a [&'a dyn SegmentSource],
         is_cancelled: &(dyn Fn() -> bool + Sync),
     ) -> Result<Self, ProveError> {
-        let lists = [
-            (&root.rows.layout.segments[..], root.rows.sources),
-            (scope.appended, appended_sources),
-            (&root.retractions.layout.segments[..], root.retractions.sources),
-        ];
-        let has_retractions = !root.retractions.layout.segments.is_empty();
-        let segments = lists.iter().flat_map(|list| list.0);
-        let groups =
-            scope.select_groups(segments.map(|segment| &segment.column_groups), has_retractions)?;
-        let mut matcher = Matcher::new(groups.len());
-        let mut open_list = |index: usize, visit: &mut dyn FnMut(&mut Matcher, &[OpenedChunk])| {
-            let (summaries, sources): (&'a [SegmentSummary], _) = lists[index];
-            if summaries.len() != sources.len() {
-                return Err(ProveError::InvalidInput(
-                    "the numbers of sources and of segments differ",
-                ));
-            }
-            let mut selections = Vec::new();
-            for (summary, &source) in summaries.iter().zip(sources) {
-                let reader = SegmentReader { summary, source };
-                selections.push((reader, reader.select_chunks(&|_, _| true)?));
-            }
-            let mut chunks = list_opened_chunks(&selections);
-            visit_batches(&groups, &mut chunks, is_cancelled, |batch| visit(&mut matcher, batch))?;
-            chunks.iter_mut().for_each(|chunk| chunk.pages = None);
-            Ok((build_trees(selections, &groups, &chunks)?, chunks))
-        };
-        let mut marks = Vec::new();
-        open_list(2, &mut Matcher::add_retractions)?;
-        let (row_trees, mut chunks) = open_list(0, &mut |matcher, batch| {
-            if has_retractions {
-                marks.extend(matcher.mark_rows(batch));
-            }
-        })?;
-        // A matcher without retractions marks every row as live.
-        let (appended_trees, appended_chunks) = open_list(1, &mut |_, batch| {
-            if has_retractions {
-                marks.extend(Matcher::new(0).mark_rows(batch));
-            }
-        })?;
-        let (retraction_trees, retraction_chunks) =
-            open_list(2, &mut |matcher, batch| marks.extend(matcher.mark_retractions(batch)))?;
-        if marks.iter().any(|marks| marks.contains(&UNMATCHED)) {
-            return Err(ProveError::UnmatchedRetraction);
+        let (root_ranges, appended_ranges) =
+            scope.list_mark_ranges(!root.retractions.layout.segments.is_empty())?;
+        let has_marks = root_ranges.rows[1] != LIVE;
+        if appended_sources.len() != scope.appended.len()
+            || ListKind::ALL
+                .iter()
+                .any(|&it| root[it].sources.len() != root[it].layout.segments.len())
+        {
+            return Err(ProveError::InvalidInput("the numbers of sources and of segments differ"));
         }
-        chunks.extend(appended_chunks);
-        let (row_chunk_count, mark_pages) = (chunks.len(), commit_marks(&marks));
-        chunks.extend(retraction_chunks);
+        let create_reader = |summary: &'a SegmentSummary, source| SegmentReader { summary, source };
+        let [row_segments, pending_segments] = ListKind::ALL.map(|list| {
+            let segments = root[list].layout.segments.iter().zip(root[list].sources);
+            Vec::from_iter(segments.map(|(summary, &source)| {
+                (list, create_reader(summary, source), root_ranges[list])
+            }))
+        });
+        let appended = scope.appended.iter().zip(appended_sources).zip(appended_ranges);
+        let appended = Vec::from_iter(appended.map(|(((list, summary), &source), range)| {
+            (*list, create_reader(summary, source), range)
+        }));
+        let segments = [&row_segments, &appended, &pending_segments].into_iter().flatten();
+        let groups = scope.select_groups(
+            segments.map(|(_, reader, _)| &reader.summary.column_groups),
+            has_marks,
+        )?;
+        let open_segment = |reader: SegmentReader<'a>, visit: &mut dyn FnMut(&[OpenedChunk])| {
+            let selections = vec![(reader, reader.select_chunks(&|_, _| true)?)];
+            let mut chunks = list_opened_chunks(&selections);
+            visit_batches(&groups, &mut chunks, is_cancelled, visit)?;
+            chunks.iter_mut().for_each(|chunk| chunk.pages = None);
+            Ok::<_, ProveError>((build_trees(selections, &groups, &chunks)?, chunks))
+        };
+
+        // Of equal rows and retractions, the earliest are matched with each other.
+        let mut matcher = Matcher::new(groups.len());
+        for &(list, reader, [mark, _]) in pending_segments.iter().chain(&appended).rev() {
+            if list == ListKind::Retractions {
+                open_segment(reader, &mut |batch| matcher.add_marked_retractions(batch, mark))?;
+            }
+        }
+        let (mut chunks, mut marks) = (Vec::new(), Vec::new());
+        let mut mark_segments = |segments: &[MarkedSegment<'a>]| {
+            let mut trees = Vec::new();
+            for &(list, reader, [min_mark, max_mark]) in segments {
+                // A retraction whose own mark is still unmatched has no earlier row.
+                let select_mark = |mark| match list {
+                    ListKind::Rows => (mark <= max_mark).then_some(mark),
+                    ListKind::Retractions => (mark >= min_mark).then_some(LIVE),
+                };
+                let start = marks.len();
+                let (tree, opened) = open_segment(reader, &mut |batch| {
+                    if has_marks {
+                        marks.extend(matcher.mark_chunks(batch, min_mark, select_mark));
+                    }
+                })?;
+                if list == ListKind::Retractions
+                    && marks[start..].iter().any(|it| it.contains(&LIVE))
+                {
+                    return Err(ProveError::UnmatchedRetraction);
+                }
+                trees.extend(tree);
+                chunks.extend(opened);
+            }
+            Ok((trees, chunks.len()))
+        };
+        let (row_trees, _) = mark_segments(&row_segments)?;
+        let (appended_trees, listed_chunk_count) = mark_segments(&appended)?;
+        let (retraction_trees, _) = mark_segments(&pending_segments)?;
+        let mark_pages = commit_marks(&marks);
         let opening = RowOpening {
             trees: Lists { rows: row_trees, retractions: retraction_trees },
             appended_trees,
             marks: mark_pages.iter().map(|page| page.commitment).collect(),
         };
+        let pending_mark = pending_segments.first().map(|&(.., [mark, _])| mark);
         let rows = OpenedRows::new(scope, &opening)?;
         let requested_groups = scope.column_groups.iter().copied().collect();
-        Ok(Self { opening, rows, requested_groups, chunks, row_chunk_count, marks, mark_pages })
+        Ok(Self {
+            opening,
+            rows,
+            requested_groups,
+            chunks,
+            listed_chunk_count,
+            pending_mark,
+            marks,
+            mark_pages,
+        })
     }
 
-    /// Returns the version and the number of rows, live or not, of each chunk of rows.
-    pub fn list_chunks(&self) -> impl Iterator<Item = (usize, usize)> {
-        let chunks = self.chunks[..self.row_chunk_count].iter().enumerate();
-        chunks.map(|(index, chunk)| (self.rows.get_version(index), chunk.row_count()))
+    /// Returns the list, the version and the number of rows of each chunk, ascending by version. It
+    /// omits the root's retractions, since [`Self::read_chunk`] omits their rows.
+    pub fn list_chunks(&self) -> impl Iterator<Item = (ListKind, usize, usize)> {
+        self.chunks[..self.listed_chunk_count].iter().enumerate().map(|(index, chunk)| {
+            let (list, version) = self.rows.get_list_and_version(index);
+            (list, version, chunk.row_count())
+        })
     }
 
     /// Reads the chunk at `index` of [`Self::list_chunks`].
     pub fn read_chunk(&self, index: usize) -> Result<LiveRows<'_>, ProveError> {
         let (chunk, marks) = (&self.chunks[index], self.marks.get(index));
-        let is_live = |&row: &usize| marks.is_none_or(|marks| marks[row] == LIVE);
+        let is_live =
+            |&row: &usize| marks.is_none_or(|marks| Some(marks[row]) != self.pending_mark);
         Ok(LiveRows {
             positions: (0..chunk.row_count()).filter(is_live).collect(),
             column_groups: &self.requested_groups,
