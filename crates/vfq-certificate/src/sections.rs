@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use smallvec::{SmallVec, smallvec};
 use vfq_core::base_schema::{
     AGE, BASE_ATTRIBUTE_COUNT, CARE_SETTING, DIAGNOSIS_CODE, DRUG_CODE, PAYER, SERVICE_DATE, SEX,
@@ -51,7 +51,9 @@ pub struct Section<'a> {
 /// The values that the results of one section claim.
 #[derive(Default)]
 struct ClaimedValues<'a> {
-    values: HashSet<(&'a RowGrouping, Value)>,
+    /// A grouping can have thousands of boundaries, so it is not hashed for each of its values.
+    grouping_indexes: HashMap<&'a RowGrouping, usize>,
+    values: HashSet<(usize, Value)>,
     /// The digest of the last result's shape, and the groups of that shape.
     accumulator: Option<(Hash, CellAccumulator)>,
 }
@@ -146,8 +148,11 @@ impl<'a> ClaimedValues<'a> {
         let known_count = accumulator.group_count();
         (accumulator.add_cells(0, cells, statement.get_row_count(version)))
             .map_err(|source| StatementError::InvalidCells { result_digest, source })?;
-        for key in &accumulator.group_keys()[known_count..] {
-            self.values.extend(shape.groups.iter().zip(key.values.iter().cloned()));
+        let keys = &accumulator.group_keys()[known_count..];
+        for (position, grouping) in shape.groups.iter().enumerate().filter(|_| !keys.is_empty()) {
+            let next_index = self.grouping_indexes.len();
+            let index = *self.grouping_indexes.entry(grouping).or_insert(next_index);
+            self.values.extend(keys.iter().map(|key| (index, key.values[position].clone())));
         }
         Ok(())
     }
