@@ -24,6 +24,8 @@ use crate::{EvaluationError, Quantity};
 /// The last row's count in a hint is at least this multiple of the count of each range of several
 /// keys. With 2, up to half of the samples gave undecided ranges: journal/most-frequent-codes.md.
 const COUNT_MARGIN: u64 = 3;
+/// The margin is twice that for a sample of this many owners, whose specialties inflate its last row.
+const SMALL_SAMPLE_SIZE: u64 = 2;
 /// A hint with a lower count in its last row is mostly noise, and its plan would show owners the
 /// codes of a few records.
 const MIN_LAST_COUNT: u64 = 30;
@@ -110,10 +112,19 @@ impl Ranking {
     }
 
     /// Returns boundaries that decide the ranking if its counts are roughly proportional to `hint`,
-    /// whose keys must ascend. Returns `None` if `hint` has too few keys or records.
-    pub fn choose_boundaries(&self, hint: &[(Value, u64)]) -> Option<BTreeSet<String>> {
+    /// which has the ascending keys of `owner_count` owners. Returns `None` if it has too few keys or
+    /// records.
+    pub fn choose_boundaries(
+        &self,
+        hint: &[(Value, u64)],
+        owner_count: u64,
+    ) -> Option<BTreeSet<String>> {
         let last_count = self.find_last_count(hint.iter().map(|&(_, count)| count));
-        let max_count = (last_count >= MIN_LAST_COUNT).then_some(last_count / COUNT_MARGIN)?;
+        if last_count < MIN_LAST_COUNT {
+            return None;
+        }
+        let max_count = last_count.saturating_mul(owner_count)
+            / (COUNT_MARGIN * (owner_count + SMALL_SAMPLE_SIZE));
         let (mut boundaries, mut range_count, mut previous_key) = (BTreeSet::new(), 0, "");
         for (key, count) in hint.iter().filter_map(|(key, count)| Some((key.as_text()?, *count))) {
             if count > max_count {

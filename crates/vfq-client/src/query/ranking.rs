@@ -24,10 +24,10 @@ use crate::{AnswerStats, ErrorKind, QueryError, QueryOptions, Session};
 /// A range costs as much as this many bytes of cells. It takes 8 bytes in the scan and 1 in a result,
 /// but coordinators pass a result on to the analyst and to every certifier.
 const RANGE_COST_BYTES: u64 = 4;
-/// Skewed codes need about this many ranges,
-const BASE_RANGE_COUNT: u64 = 200;
-/// and this many for each row.
-const RANGES_PER_ROW: u64 = 10;
+/// A hint is requested only if the estimated cells cost as much as this many ranges,
+const BASE_RANGE_COUNT: u64 = 256;
+/// and this many for each row. Those cells of 4,000 owners take as long as a round at 100 Mbit/s.
+const RANGES_PER_ROW: u64 = 3;
 /// Results with a smaller estimated size are not worth the round of a hint,
 const MIN_RESULT_BYTES: u64 = 128 << 10;
 /// and neither are those of fewer owners, of which a sample would be a large part.
@@ -44,11 +44,11 @@ struct HintRequest {
     owners: Vec<OwnerId>,
 }
 
-/// The count of each key, ascending, and the mean size of an owner's result.
-#[derive(Default)]
+/// The count of each key, ascending, over `owner_count` owners whose cells have `result_bytes`.
 struct Hint {
     counts: Vec<(Value, u64)>,
-    mean_result_bytes: u64,
+    owner_count: u64,
+    result_bytes: u64,
 }
 
 impl Session {
@@ -172,12 +172,13 @@ impl HintRequest {
         previous: Option<Plan>,
         state: &VerifiedState,
     ) -> Option<Plan> {
-        let mut boundaries = self.ranking.choose_boundaries(&hint.counts)?;
+        let mut boundaries = self.ranking.choose_boundaries(&hint.counts, hint.owner_count)?;
         if let Some([Resolution::CodeRanges(others)]) =
             previous.as_ref().and_then(Plan::get_resolutions)
         {
             boundaries.extend(others.iter().cloned());
-        } else if boundaries.len() as u64 * RANGE_COST_BYTES > hint.mean_result_bytes {
+        } else if boundaries.len() as u64 * RANGE_COST_BYTES * hint.owner_count > hint.result_bytes
+        {
             return None;
         }
         let plan = Plan::Refined(vec![Resolution::CodeRanges(boundaries)]);
@@ -207,10 +208,10 @@ fn read_hints(verifier: AnswerVerifier) -> Vec<Hint> {
     let statements = answer.statements().iter().zip(&answer.summary().statements);
     let hints = statements.zip(answer.tables()).map(|((statement, summary), table)| {
         let results = statement.round_scans().iter().flat_map(|scan| &scan.cells().proofs);
-        let result_bytes: usize = results.map(|(_, cells)| cells.len()).sum();
         Hint {
             counts: table.rows.iter().map(read_row).collect(),
-            mean_result_bytes: (result_bytes / summary.owners.included.len().max(1)) as u64,
+            owner_count: summary.owners.included.len() as u64,
+            result_bytes: results.map(|(_, cells)| cells.len() as u64).sum(),
         }
     });
     hints.collect()
