@@ -107,3 +107,8 @@ The clusters of the last four questions used 764 core-hours.
 How much of the slowest owner's delay do the shared hosts cause, and how much does the product add? And how much of the coordinators' time, and of an answer's latency, is the feed to the
 five certifiers? Neither shows on one machine, which has no tunnels and only one host. The headline's 82 machines run commit `8be4733d` for a few minutes, with and without certifiers,
 beside [a probe](../experiments/time-table/probe_network.py) that echoes single bytes between the same machines. Profiles of each role come from the same run.
+
+## Eighth question
+
+Does the feed delay rounds through the coordinator's processor, its threads, or its bursts on the network? Only separate machines have a network interface that can queue.
+Two coordinators with 500 owners have the load that each of 16 has with 4,000, so 92 cores suffice.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use metrics::counter;
 use parking_lot::RwLock;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::SecretKey;
@@ -27,7 +27,6 @@ const MAX_QUEUED_BYTES: usize = 256 << 20;
 const BATCH_BYTES: usize = 3 << 20;
 /// No larger entry is sent. With a batch, it fits the memory in which a server assembles a request.
 const MAX_ENTRY_BYTES: usize = 64 << 20;
-const PART_BYTES: usize = 4 << 20;
 /// The least time between two requests of the feed, which keeps their number low.
 const BATCH_INTERVAL: Duration = Duration::from_millis(20);
 /// The delay after a request that has left an entry unsettled. It doubles with each further one.
@@ -35,10 +34,11 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// The most bandwidth for repeating a single entry.
 const RETRY_BYTES_PER_SECOND: f64 = (1 << 20) as f64;
-/// A backlog is sent this many times as fast as it has arisen, or at [`MIN_BYTES_PER_SECOND`] if
-/// that is faster. Rounds share the network.
+/// The rate of a certifier's feed. A faster one would delay the entry's own submission and blocks,
+/// which share the network interface.
+const BYTES_PER_SECOND: f64 = (16 << 20) as f64;
+/// A backlog of a full batch is sent this many times as fast as it has arisen, if that is faster.
 const CATCH_UP_FACTOR: u32 = 2;
-const MIN_BYTES_PER_SECOND: f64 = (8 << 20) as f64;
 const RELAY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The first feed that sends it encodes it for all, so the lanes' thread copies nothing.
@@ -137,18 +137,20 @@ impl CertifierLink {
         let link = Link::new(endpoint, key, LinkOptions::default());
         let (queue, receiver) = mpsc::unbounded_channel();
         let feed_link = link.clone();
-        let feed = send_feed(receiver, move |entries| send_batch(feed_link.clone(), entries));
+        let feed = send_feed(receiver, move |entries, duration| {
+            send_batch(feed_link.clone(), entries, duration)
+        });
         let _feed = AbortOnDropHandle::new(tokio::spawn(feed));
         Self { link, queue, free_bytes: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)), _feed }
     }
 }
 
-/// Returns the certifier's receipt for `entries`, which is empty after an error.
-async fn send_batch(link: Link, entries: Vec<FedEntry>) -> Vec<bool> {
+/// Sends `entries` over `duration`. Returns the certifier's receipt, which is empty after an error.
+async fn send_batch(link: Link, entries: Vec<FedEntry>, duration: Duration) -> Vec<bool> {
     let (entry_count, request) =
         (entries.len(), Request::Certifier(CertifierRequest::Feed(entries)));
     link.wait_until_connected().await;
-    match link.call_in_parts(&request, PART_BYTES).await {
+    match link.call_over_duration(&request, duration).await {
         Ok(Response::Certifier(CertifierResponse::FeedReceipt(receipt))) => receipt,
         Err(LinkError::Request(RequestError::Invalid(_))) => vec![false; entry_count],
         _ => Vec::new(),
@@ -158,7 +160,7 @@ async fn send_batch(link: Link, entries: Vec<FedEntry>) -> Vec<bool> {
 /// Repeats each entry until a receipt has it, so that a short outage loses nothing.
 async fn send_feed<F: Future<Output = Vec<bool>>>(
     mut queue: mpsc::UnboundedReceiver<QueuedEntry>,
-    send_batch: impl Fn(Vec<FedEntry>) -> F,
+    send_batch: impl Fn(Vec<FedEntry>, Duration) -> F,
 ) {
     let (mut pending, mut last_queued_at) = (VecDeque::new(), Instant::now());
     let (mut max_entry_count, mut retry_delay) = (usize::MAX, MIN_RETRY_DELAY);
@@ -168,7 +170,7 @@ async fn send_feed<F: Future<Output = Vec<bool>>>(
             pending.push_back(first);
         }
         pending.extend(std::iter::from_fn(|| queue.try_recv().ok()));
-        let (start_time, mut size_bytes) = (Instant::now(), 0);
+        let mut size_bytes = 0;
         let batch = pending.iter().take(max_entry_count).map_while(|queued| {
             (size_bytes < BATCH_BYTES).then(|| {
                 size_bytes += queued.permit.num_permits();
@@ -177,13 +179,17 @@ async fn send_feed<F: Future<Output = Vec<bool>>>(
         });
         let batch = Vec::from_iter(batch);
         let entry_count = batch.len();
-        let mut receipt = send_batch(batch).await;
+        let mut duration = Duration::from_secs_f64(size_bytes as f64 / BYTES_PER_SECOND);
+        if size_bytes >= BATCH_BYTES {
+            let arrival_time = pending[entry_count - 1].queued_at - last_queued_at;
+            duration = duration.min(arrival_time / CATCH_UP_FACTOR);
+        }
+        let mut receipt = send_batch(batch, duration).await;
         receipt.truncate(entry_count);
         let refused_count = receipt.iter().filter(|&&is_stored| !is_stored).count();
         counter!("vfq_coordinator_unfed_entries_total").increment(refused_count as u64);
         let settled_until = pending.drain(..receipt.len()).next_back().map(|it| it.queued_at);
-        let settled_until = settled_until.unwrap_or(last_queued_at);
-        let arrival_time = settled_until - std::mem::replace(&mut last_queued_at, settled_until);
+        last_queued_at = settled_until.unwrap_or(last_queued_at);
         if receipt.len() < entry_count {
             // A full certifier gets one entry at a time, so repetitions take little bandwidth.
             max_entry_count = 1;
@@ -194,17 +200,15 @@ async fn send_feed<F: Future<Output = Vec<bool>>>(
             continue;
         }
         (max_entry_count, retry_delay) = (max_entry_count.saturating_mul(2), MIN_RETRY_DELAY);
-        if pending.is_empty() && size_bytes < BATCH_BYTES {
-            sleep(BATCH_INTERVAL).await;
-        } else {
-            let max_time = Duration::from_secs_f64(size_bytes as f64 / MIN_BYTES_PER_SECOND);
-            sleep_until(start_time + max_time.min(arrival_time / CATCH_UP_FACTOR)).await;
+        if pending.is_empty() {
+            sleep(BATCH_INTERVAL.saturating_sub(duration)).await;
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
     use parking_lot::Mutex;
     use vfq_core::hash::Hash;
     use vfq_core::round::{Lane, LaneId, ResultBlocks, Round, RoundId};
@@ -227,30 +231,49 @@ mod tests {
         FedEntry::new(entry, &Round::default(), &(Hash::ZERO, Vec::new()))
     }
 
+    async fn produce_entries(queue: mpsc::UnboundedSender<QueuedEntry>, interval: Duration) {
+        let free_bytes = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
+        for index in 0..ENTRY_COUNT {
+            let entry: SharedEntry = Arc::new(LazyLock::new(Box::new(move || build_entry(index))));
+            let permit = free_bytes.clone().try_acquire_many_owned(ENTRY_BYTES).unwrap();
+            assert!(queue.send(QueuedEntry { entry, queued_at: Instant::now(), permit }).is_ok());
+            sleep(interval).await;
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn feed_exceeds_its_rate_only_to_keep_up() {
+        for interval in [100, 20, 10, 2].map(Duration::from_millis) {
+            let (start_time, (queue, receiver)) = (Instant::now(), mpsc::unbounded_channel());
+            let arrival_rate = f64::from(ENTRY_BYTES) / interval.as_secs_f64();
+            let max_rate = match arrival_rate < BYTES_PER_SECOND {
+                true => BYTES_PER_SECOND,
+                false => arrival_rate * f64::from(CATCH_UP_FACTOR),
+            };
+            let feed = send_feed(receiver, |entries, duration| {
+                let size_bytes = entries.len() as f64 * f64::from(ENTRY_BYTES);
+                assert!(size_bytes / duration.as_secs_f64() < 1.01 * max_rate, "{interval:?}");
+                sleep(duration).map(move |()| vec![true; entries.len()])
+            });
+            tokio::join!(feed, produce_entries(queue, interval));
+            let lag = start_time.elapsed() - interval * ENTRY_COUNT as u32;
+            assert!(lag < Duration::from_millis(500), "{interval:?}: {lag:?}");
+        }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn full_certifier_gets_single_entries_and_then_the_whole_backlog_at_twice_its_rate() {
         let (start_time, (queue, receiver)) = (Instant::now(), mpsc::unbounded_channel());
         let (stored, refused_count) = (Mutex::new(Vec::new()), Mutex::new(0));
-        let feed = send_feed(receiver, |entries| {
+        let feed = send_feed(receiver, |entries, duration| {
             let is_full = start_time.elapsed() < OUTAGE_TIME;
             *refused_count.lock() += if is_full { entries.len() } else { 0 };
             let accepted = entries.iter().filter(|_| !is_full);
             stored.lock().extend(accepted.clone().map(|fed| fed.entry.lane.round.0));
-            std::future::ready(accepted.map(|_| true).collect())
+            let receipt = accepted.map(|_| true).collect();
+            sleep(duration).map(|()| receipt)
         });
-        let produce_entries = async move {
-            let free_bytes = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
-            for index in 0..ENTRY_COUNT {
-                let entry: SharedEntry =
-                    Arc::new(LazyLock::new(Box::new(move || build_entry(index))));
-                let permit = free_bytes.clone().try_acquire_many_owned(ENTRY_BYTES).unwrap();
-                assert!(
-                    queue.send(QueuedEntry { entry, queued_at: Instant::now(), permit }).is_ok()
-                );
-                sleep(ENTRY_INTERVAL).await;
-            }
-        };
-        tokio::join!(feed, produce_entries);
+        tokio::join!(feed, produce_entries(queue, ENTRY_INTERVAL));
         assert_eq!(*stored.lock(), Vec::from_iter(0..ENTRY_COUNT));
         assert!(*refused_count.lock() < 10);
         let catch_up_time = start_time.elapsed() - OUTAGE_TIME;

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 use vfq_core::encoding::{decode, encode};
 use vfq_core::entry::Write;
 use vfq_core::sync::Receipt;
@@ -23,6 +23,8 @@ pub(crate) const UPLOAD_PART_BYTES: usize = 16 << 10;
 const PACED_PART_BYTES: RangeInclusive<usize> = 2 << 10..=1 << 20;
 /// The time for which such a part may occupy the link, beyond the shortest round trip.
 const MAX_PACED_PART_TIME: Duration = Duration::from_millis(100);
+/// The size of the parts of [`Link::call_over_duration`]. One takes 0.5 ms at 1 Gbit/s.
+const SPREAD_PART_BYTES: usize = 56 << 10;
 /// The identifier of each part of an upload but the last. A link ignores the responses to it.
 const LEADING_PART_ID: RequestId = RequestId(u64::MAX);
 
@@ -41,10 +43,25 @@ struct IncompleteRequest {
 #[derive(Default)]
 pub(crate) struct UploadQueue(VecDeque<(RequestId, RequestPart)>);
 
+/// Returns `request` as a single part.
+fn encode_as_part(request: &Request) -> RequestPart {
+    let (transfer_id, bytes) = (rand::random(), encode(request).into());
+    RequestPart { transfer_id, offset: 0, bytes, is_last: true }
+}
+
+/// Removes and returns the first `size_bytes` of `remainder`, unless it has no more than those.
+fn split_leading_part(remainder: &mut RequestPart, size_bytes: usize) -> Option<RequestPart> {
+    (remainder.bytes.len() > size_bytes).then(|| {
+        let bytes = remainder.bytes.split_to(size_bytes);
+        let part = RequestPart { bytes, is_last: false, ..*remainder };
+        remainder.offset += size_bytes;
+        part
+    })
+}
+
 impl UploadQueue {
     pub fn push_request(&mut self, id: RequestId, request: &Request) {
-        let (transfer_id, bytes) = (rand::random(), encode(request).into());
-        self.0.push_back((id, RequestPart { transfer_id, offset: 0, bytes, is_last: true }));
+        self.0.push_back((id, encode_as_part(request)));
     }
 
     pub fn remove_request(&mut self, id: RequestId) {
@@ -57,13 +74,9 @@ impl UploadQueue {
 
     pub fn pop_part(&mut self) -> Option<ClientMessage> {
         let (_, remainder) = self.0.front_mut()?;
-        let (id, part) = if remainder.bytes.len() > UPLOAD_PART_BYTES {
-            let bytes = remainder.bytes.split_to(UPLOAD_PART_BYTES);
-            let part = RequestPart { bytes, is_last: false, ..*remainder };
-            remainder.offset += UPLOAD_PART_BYTES;
-            (LEADING_PART_ID, part)
-        } else {
-            self.0.pop_front()?
+        let (id, part) = match split_leading_part(remainder, UPLOAD_PART_BYTES) {
+            Some(part) => (LEADING_PART_ID, part),
+            None => self.0.pop_front()?,
         };
         Some(ClientMessage::Request(id, Request::Part(part)))
     }
@@ -77,6 +90,24 @@ impl Link {
         part_bytes: usize,
     ) -> Result<Response, LinkError> {
         self.send_parts(request, part_bytes, |_, _| part_bytes).await
+    }
+
+    /// Like [`Self::call`], but spreads the bytes of `request` evenly over `duration`, so that they
+    /// fill no queue that other connections share. It waits for no acknowledgment in between.
+    pub async fn call_over_duration(
+        &self,
+        request: &Request,
+        duration: Duration,
+    ) -> Result<Response, LinkError> {
+        let (mut remainder, start_time) = (encode_as_part(request), Instant::now());
+        let size_bytes = remainder.bytes.len() as f64;
+        // Dropping a part's stream would cancel it. If a part is lost, the last one fails.
+        let mut streams = Vec::new();
+        while let Some(part) = split_leading_part(&mut remainder, SPREAD_PART_BYTES) {
+            streams.push(self.send_request(Request::Part(part)));
+            sleep_until(start_time + duration.mul_f64(remainder.offset as f64 / size_bytes)).await;
+        }
+        self.call(Request::Part(remainder)).await
     }
 
     /// Like [`Self::submit_with_evidence`], but delays other messages only briefly at any link rate.
@@ -106,20 +137,13 @@ impl Link {
         mut part_bytes: usize,
         mut resize_part: impl FnMut(usize, Duration) -> usize,
     ) -> Result<Response, LinkError> {
-        let (mut remainder, transfer_id) = (Bytes::from(encode(request)), rand::random());
-        let size_bytes = remainder.len();
-        loop {
-            let offset = size_bytes - remainder.len();
-            let bytes = remainder.split_to(part_bytes.min(remainder.len()));
-            let is_last = remainder.is_empty();
-            let part = RequestPart { transfer_id, offset, bytes, is_last };
+        let mut remainder = encode_as_part(request);
+        while let Some(part) = split_leading_part(&mut remainder, part_bytes) {
             let start_time = Instant::now();
-            let response = self.call(Request::Part(part)).await?;
-            if is_last {
-                return Ok(response);
-            }
+            self.call(Request::Part(part)).await?;
             part_bytes = resize_part(part_bytes, start_time.elapsed());
         }
+        self.call(Request::Part(remainder)).await
     }
 }
 

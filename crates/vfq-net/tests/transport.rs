@@ -553,3 +553,30 @@ async fn connections_of_one_key_share_a_limit_on_memory() {
         assert!(matches!(reason, FrameError::MemoryLimit { .. }), "{reason}");
     }
 }
+
+#[tokio::test]
+async fn request_over_a_duration_arrives_evenly_and_without_acknowledgments() {
+    let (mut listener, endpoint) = start_listener();
+    let link = Link::new(endpoint, build_key(CLIENT), LinkOptions::default());
+    let (mut reader, _writer) = listener.accept().await.0.into_split();
+    let bytes = vec![7; 1 << 20].into();
+    let request = Request::Part(RequestPart { transfer_id: 0, offset: 0, bytes, is_last: true });
+    let (expected, duration, start_time) =
+        (encode(&request), Duration::from_secs(1), Instant::now());
+    let read_request = async {
+        let mut received = Vec::new();
+        while received.len() < expected.len() {
+            let message = reader.read_message(64 << 10).await.unwrap();
+            let ClientMessage::Request(_, Request::Part(part)) = message else { continue };
+            let share = part.offset as f64 / expected.len() as f64;
+            assert!(start_time.elapsed() >= duration.mul_f64(share));
+            received.extend_from_slice(&part.bytes);
+            assert_eq!(part.is_last, received.len() == expected.len());
+        }
+        received
+    };
+    tokio::select! {
+        result = link.call_over_duration(&request, duration) => panic!("{result:?}"),
+        received = read_request => assert!(received == expected),
+    }
+}

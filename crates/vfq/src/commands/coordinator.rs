@@ -23,6 +23,7 @@ impl CoordinatorCommand {
     pub fn run(self) -> CommandResult {
         let Self::Run { config } = self;
         let config = CoordinatorConfig::load(&config).map_err(Failure::usage)?;
+        crate::allocator::retain_freed_memory();
         block_on(run_coordinator(config))
     }
 }
