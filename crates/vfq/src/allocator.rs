@@ -13,6 +13,9 @@ const PURGE_DELAY_MS: c_long = 60_000;
 /// Freed memory is purged early once the resident size is this far above its minimum since the last
 /// such purge. So a load, which frees gigabytes, does not raise the peak by more.
 const MAX_GROWTH_BYTES: u64 = 256 << 20;
+/// A larger process may instead grow by that minimum divided by this. Proofs on 8 threads use 330 MB
+/// in turn, and a purge for every few of them costs a third of their time in a virtual machine.
+const MAX_GROWTH_DIVISOR: u64 = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Makes the allocator keep freed memory for a minute instead of a second, unless
@@ -24,8 +27,9 @@ pub fn retain_freed_memory() {
     std::thread::spawn(move || {
         loop {
             std::thread::sleep(POLL_INTERVAL);
+            let max_bytes = min_bytes + MAX_GROWTH_BYTES.max(min_bytes / MAX_GROWTH_DIVISOR);
             match read_resident_bytes() {
-                Some(size_bytes) if size_bytes < min_bytes + MAX_GROWTH_BYTES => {
+                Some(size_bytes) if size_bytes < max_bytes => {
                     min_bytes = min_bytes.min(size_bytes);
                 }
                 _ => {
