@@ -4,6 +4,7 @@
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
 mod allocator;
+mod block_cache;
 mod commands;
 mod exit;
 mod output;
@@ -15,7 +16,7 @@ use std::process::ExitCode;
 use clap::Parser;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: block_cache::CachingAllocator = block_cache::CachingAllocator;
 
 #[derive(Parser)]
 #[command(version, about, after_help = exit::EXIT_CODE_HELP)]
