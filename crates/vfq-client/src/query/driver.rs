@@ -38,7 +38,7 @@ pub(super) struct Contributions {
     pub renewals: Vec<AbortOnDropHandle<()>>,
 }
 
-/// Receives the state and the verifier of each round, before its results.
+/// Receives the state and the verifier of a round at its start, and as its results arrive.
 pub(super) type RoundCallback<'a> = &'a mut (dyn FnMut(&VerifiedState, &AnswerVerifier) + Send);
 
 struct SentRequest<'a> {
@@ -147,6 +147,7 @@ impl Driver<'_> {
                     return self.finish(result).await;
                 }
             }
+            self.report_round();
             let (deadline, _) =
                 self.machine.poll_timeout().expect("an unfinished query has a timer");
             tokio::select! {
@@ -166,6 +167,12 @@ impl Driver<'_> {
             for _ in 0..notices.len() {
                 notices.try_recv().into_iter().for_each(|notice| self.handle_notice(notice));
             }
+        }
+    }
+
+    fn report_round(&mut self) {
+        if let Some((round, verifier)) = self.adopted.last().zip(self.machine.get_verifier()) {
+            (self.on_round)(&round.state, verifier);
         }
     }
 
@@ -226,9 +233,7 @@ impl Driver<'_> {
                 let (timed_state, known) =
                     self.received.take().expect("the machine has got a round");
                 self.adopted.push(timed_state.clone());
-                if let Some(verifier) = self.machine.get_verifier() {
-                    (self.on_round)(&timed_state.state, verifier);
-                }
+                self.report_round();
                 self.history_checks.push_back(Box::pin(async move {
                     synchronizer.adopt_timed_state(&timed_state, Some(&known)).await?;
                     session.subscriptions().follow_table(&synchronizer.coordinators.get_table());

@@ -1,19 +1,20 @@
 //! Drives a [`ProofMachine`] with the session's links, and verifies its proofs on other threads.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use futures::stream::{self, AbortHandle, Abortable, BoxStream, FuturesUnordered, SelectAll};
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, interval, sleep_until};
+use tracing::trace;
 use vfq_core::ids::OwnerId;
 use vfq_core::row_scan::RowScan;
 use vfq_core::state::OwnerRecord;
 use vfq_net::{LinkError, ResponseStream};
 use vfq_protocol::row_proofs::{Priority, RowProofOutcome, RowProofRequest};
 use vfq_protocol::{Request, Response};
-use vfq_row_proof::{RootSize, bound_proving_cost_us};
+use vfq_row_proof::{RootSize, bound_proving_cost_us, prepare_generators};
 use vfq_verify::VerifiedState;
 use vfq_verify::answer::MissingProofs;
 use vfq_verify::row_proof::{
@@ -76,6 +77,9 @@ impl ProofFetch {
         missing: &[MissingProofs],
         priority: Priority,
     ) -> Self {
+        // A process's first verification needs these, and has a round trip to derive them.
+        static PREPARATION: Once = Once::new();
+        PREPARATION.call_once(|| drop(tokio::task::spawn_blocking(prepare_generators)));
         let (proof_times, start_time) = (session.row_proof_times().clone(), Instant::now());
         let mut fetch = Self {
             machine: ProofMachine::new(start_time.into_std(), [], priority, proof_times),
@@ -93,7 +97,7 @@ impl ProofFetch {
         fetch
     }
 
-    /// Sends the first requests, whose replies wait for [`Self::run`].
+    /// Sends the requests for new tasks, whose replies wait for [`Self::run`].
     pub fn send_requests(&mut self) {
         while let Some(action) = self.machine.poll_action() {
             self.perform_action(action);
@@ -170,6 +174,7 @@ impl ProofFetch {
             let deadline = self.machine.poll_timeout().map(|(time, _)| time.into());
             tokio::select! {
                 Some((verdicts, cpu_time)) = verifications.next() => {
+                    trace!(target: "timing", count = verdicts.len(), "verified row proofs");
                     stats.verify_cpu_time += cpu_time;
                     for (delivery, result) in verdicts {
                         if self.machine.handle_verdict(read_clock(), delivery, result.is_ok()) {
@@ -196,6 +201,7 @@ impl ProofFetch {
     fn perform_action(&mut self, action: ProofAction) -> Option<Vec<DeliveryId>> {
         match action {
             ProofAction::SendRequest { id, coordinator, scan_index, owners } => {
+                trace!(target: "timing", ?owners, "requested row proofs");
                 let records = owners.iter().filter_map(|&owner| self.state.get_owner(owner));
                 let targets = records.map(OwnerRecord::get_root_id).collect();
                 let request = RowProofRequest::new(&self.scans[scan_index], targets, self.priority);
@@ -227,6 +233,7 @@ impl ProofFetch {
         {
             let argument = [reply.proof_prefix, reply.proof].concat().into();
             let proof = RowProof { cells: reply.cells, argument };
+            trace!(target: "timing", %owner, size_bytes = proof.size_bytes(), "received a row proof");
             stats.answer_bytes += proof.size_bytes() as u64;
             let input = RowProofInput { owner, scans: self.scans[index].clone(), proof };
             // Other priorities are for proofs that are saved or reported, so a shared one is invalid.

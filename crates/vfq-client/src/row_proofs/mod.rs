@@ -1,6 +1,7 @@
 //! Obtains the row proofs that an answer needs, and excludes the owners that give none.
 
 mod certification;
+mod early_requests;
 mod fetch;
 mod limits;
 pub mod machine;
@@ -21,6 +22,7 @@ use vfq_verify::answer::{
 };
 use vfq_verify::row_proof::VerifiedRowProof;
 
+use self::early_requests::EarlyRequests;
 pub(crate) use self::fetch::{FetchedProofs, ProofFetch};
 use self::limits::{check_circuit_limits, check_proof_limits, check_request_size};
 pub(crate) use self::machine::{ProofTimes, ROW_PROOF_BATCH_SIZE};
@@ -62,7 +64,7 @@ pub(crate) struct RowProofs<'a> {
     reservation: Option<Reservation>,
     backlog_timer: BacklogTimer,
     /// The requests that were sent before the current attempt's results.
-    early_fetch: Mutex<Option<(ProofFetch, Reservation)>>,
+    early_requests: Mutex<EarlyRequests>,
     pub pending_owners: PendingOwners,
 }
 
@@ -86,7 +88,7 @@ impl<'a> RowProofs<'a> {
             has_deferred_proofs: false,
             reservation: None,
             backlog_timer: BacklogTimer::default(),
-            early_fetch: Mutex::default(),
+            early_requests: Mutex::default(),
             pending_owners: PendingOwners::default(),
         }
     }
@@ -127,25 +129,12 @@ impl<'a> RowProofs<'a> {
         self.reports.wait_for_receipts().await;
     }
 
-    /// Requests the proofs that follow from a round's `state` alone, so that owners create them
-    /// during the round. It waits for the results instead if an earlier attempt has requested proofs,
-    /// or another query of the session uses one of those owners.
+    /// Requests the proofs that a round at `state` will probably need, so that owners create them
+    /// during the round. It waits for the results instead if an earlier attempt has requested proofs.
     pub fn request_certain_proofs(&mut self, state: &VerifiedState, verifier: &AnswerVerifier) {
-        *self.early_fetch.get_mut() = None;
         let share = self.options.max_unproved_share;
-        if share == PROVE_ALL || self.requested_count > 0 || self.has_expired_attempt {
-            return;
-        }
-        let certain = verifier.list_certain_proofs(share);
-        if certain.is_empty() || certain.iter().any(|it| check_request_size(&it.scans).is_err()) {
-            return;
-        }
-        let owners = certain.iter().flat_map(|proofs| proofs.owners.iter().copied());
-        if let Some(reservation) = self.session.proof_window().reserve_idle_owners(owners.collect())
-        {
-            let mut fetch = ProofFetch::new(self.session, state, &certain, Priority::DefaultRule);
-            fetch.send_requests();
-            *self.early_fetch.get_mut() = Some((fetch, reservation));
+        if share != PROVE_ALL && self.requested_count == 0 && !self.has_expired_attempt {
+            self.early_requests.get_mut().update_requests(self.session, state, verifier, share);
         }
     }
 
@@ -165,9 +154,8 @@ impl<'a> RowProofs<'a> {
         };
         let state = answer.state().clone();
         self.requested_count = 0;
-        let (early_fetch, early_reservation) = self.early_fetch.get_mut().take().unzip();
+        let early_fetch = std::mem::take(self.early_requests.get_mut()).into_fetch();
         let mut early_fetch = early_fetch.filter(|fetch| fetch.is_current(session, &state));
-        drop(early_reservation);
         measure_cpu_time(&mut stats.verify_cpu_time, || {
             (self.verified.iter())
                 .filter(|proof| self.has_expired_attempt || proof.is_current(&state))

@@ -32,7 +32,7 @@ use vfq_core::value_set::ValueSet;
 use vfq_files::{write_secret_key, write_toml};
 use vfq_net::{Endpoint, Listener, Responder, Service, serve_connection};
 use vfq_protocol::proofs::MissingReason;
-use vfq_protocol::rounds::RoundUpdate;
+use vfq_protocol::rounds::{LaneEvent, LaneUpdate, RoundUpdate};
 use vfq_protocol::row_proofs::{
     Priority, ProvedCells, RowProofOutcome, RowProofRequest, decode_scans,
 };
@@ -132,6 +132,7 @@ pub struct Backend {
     pub row_proof_requests: Vec<(u32, u32)>,
     /// Whether both coordinators refuse to submit writes.
     pub refuses_writes: bool,
+    held_log_proofs: Option<Vec<(Responder, LaneUpdate)>>,
     first_registry: TestRegistry,
     rounds: Vec<(SubscriptionId, MockRound)>,
     /// By coordinator and identifier.
@@ -182,6 +183,7 @@ impl MockNetwork {
             sync_count: 0,
             row_proof_requests: Vec::new(),
             refuses_writes: false,
+            held_log_proofs: None,
         }));
         (0..OWNER_COUNT).for_each(|owner| backend.lock().set_rows(owner, get_row_count(owner)));
         let servers = (0..).zip(sockets).map(|(index, socket)| {
@@ -275,6 +277,16 @@ impl Backend {
         }));
     }
 
+    /// Delivers each entry's blocks, but no log proof until a request for row proofs has arrived.
+    pub fn hold_log_proofs_until_row_proof(&mut self) {
+        self.held_log_proofs = Some(Vec::new());
+        self.before_next_row_proof = Some(Box::new(|backend| {
+            for (responder, update) in backend.held_log_proofs.take().unwrap() {
+                responder.send(Response::Lane(update));
+            }
+        }));
+    }
+
     /// Returns the round of `request`. A new one is served by each coordinator that accepts requests.
     fn join_round(&mut self, request: &RoundRequest, known_size: u64) -> RoundUpdate {
         let digest = request.compute_digest(self.registry.state().network());
@@ -303,7 +315,10 @@ impl Backend {
         let is_offline = |owner: OwnerId| self.owners[owner.index()].is_offline;
         for update in round.serve_owners(&mut self.registry, coordinator, owners, is_offline) {
             if let Some(responder) = self.subscriptions.get(&(coordinator, *subscription)) {
-                responder.send(Response::Lane(update));
+                match (&mut self.held_log_proofs, &update.event) {
+                    (Some(held), LaneEvent::Logged(_)) => held.push((responder.clone(), update)),
+                    _ => responder.send(Response::Lane(update)),
+                }
             }
         }
     }

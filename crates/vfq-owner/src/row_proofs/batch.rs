@@ -10,6 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 use tokio_util::sync::CancellationToken;
+use tracing::trace;
 use vfq_core::encoding::encode;
 use vfq_core::ids::MemberId;
 use vfq_core::keys::Signed;
@@ -114,12 +115,16 @@ impl Batch {
         scans: &[RowScan],
         (cancellation, prefix): (&CancellationToken, &SetOnce<Bytes>),
     ) -> JobResult {
+        let owner = context.identity.owner_id;
+        trace!(target: "timing", %owner, "started a row proof");
         let on_prefix = |bytes: &[u8]| {
+            trace!(target: "timing", %owner, size_bytes = bytes.len(), "built a proof prefix");
             if self.objective == Objective::Time && bytes.len() >= MIN_PREFIX_BYTES {
                 prefix.set(Bytes::copy_from_slice(bytes)).ok();
             }
         };
         let proof = self.prove_scans(context, version, (scans, &[]), (cancellation, &on_prefix))?;
+        trace!(target: "timing", %owner, "finished a row proof");
         let prefix = prefix.get().filter(|prefix| proof.argument.starts_with(prefix));
         encode_reply(proof, prefix.map_or(0, Bytes::len), Bytes::new())
     }

@@ -6,7 +6,6 @@
 //! are too large to accept without one. Freshness needs a clock and is the caller's concern.
 
 mod accepted_statement;
-mod certain_proofs;
 mod committed;
 mod coverage;
 mod exclusion;
@@ -14,6 +13,7 @@ pub mod logged;
 mod partial_proofs;
 mod participants;
 mod pinned;
+mod predicted_proofs;
 mod proof_rule;
 mod refinements;
 mod saved;

@@ -82,6 +82,10 @@ pub struct ScanResults {
     max_cell_count: Option<usize>,
     /// The greatest total count of any one owner.
     max_owner_count: u64,
+    /// The number of results in `accumulator`.
+    pub(super) received_count: usize,
+    /// The size of their cells.
+    pub(super) received_bytes: usize,
 }
 
 impl ScanResults {
@@ -96,6 +100,8 @@ impl ScanResults {
             state: state.clone(),
             max_cell_count: None,
             max_owner_count: 0,
+            received_count: 0,
+            received_bytes: 0,
             digest: bound.scan.compute_digest(),
             entries: Vec::with_capacity(bound.targets.len()),
             bound,
@@ -231,12 +237,35 @@ impl ScanResults {
         self.accumulator.group_count()
     }
 
+    /// Returns whether cells of `owner` are expected, and have not arrived even without a log proof.
+    pub(super) fn is_pending(&self, owner: OwnerId) -> bool {
+        self.slots.is_missing(owner) && self.find_received_cells(owner).is_none()
+    }
+
+    /// Summarizes the cells so far, including those that lack a log proof.
+    pub(super) fn summarize_received(&self) -> ScanSummary {
+        ScanSummary::new(&self.accumulator, self.max_owner_count)
+    }
+
+    /// Returns the cells of [`Self::summarize_received`], which no answer may count.
+    pub(super) fn copy_received(&self) -> RoundContributions {
+        let proofs = (self.bound.targets.iter())
+            .filter_map(|&(owner, _)| Some((owner, self.find_received_cells(owner)?.clone())));
+        let cells = ScanContributions { proofs: proofs.collect(), failures: Vec::new() };
+        RoundContributions { scan: self.bound.scan.clone(), cells, entries: Vec::new() }
+    }
+
+    fn find_received_cells(&self, owner: OwnerId) -> Option<&Bytes> {
+        let logged = self.slots.get_contribution(owner).map(|(_, cells)| cells);
+        logged.or_else(|| self.unlogged_cells.get(owner.index())?.as_ref())
+    }
+
     pub(super) fn finish(mut self) -> (ScanSummary, RoundContributions) {
         self.discard_unlogged_cells();
         // The stable sort merges the ascending runs of the entries.
         self.entries.sort_by_key(|&(owner, _)| owner);
         self.entries.retain(|&(owner, _)| self.slots.is_filled(owner));
-        let summary = ScanSummary::new(&self.accumulator, self.max_owner_count);
+        let summary = self.summarize_received();
         let (scan, cells) = (self.bound.scan, self.slots.into_contributions());
         (summary, RoundContributions { scan, cells, entries: self.entries })
     }
@@ -257,6 +286,8 @@ impl ScanResults {
         let row_count = self.state.owner_summaries()[owner.index()].row_count;
         let count = self.accumulator.add_cells(partition, cells, row_count)?;
         self.max_owner_count = self.max_owner_count.max(count);
+        self.received_count += 1;
+        self.received_bytes += cells.len();
         Ok(())
     }
 
@@ -269,7 +300,7 @@ impl ScanResults {
     /// Adds up the cells in `slots` again, and no others.
     fn rebuild_totals(&mut self) {
         (self.accumulator, self.max_owner_count) = (CellAccumulator::new(self.codec.clone()), 0);
-        self.unlogged_cells = Vec::new();
+        (self.unlogged_cells, self.received_count, self.received_bytes) = (Vec::new(), 0, 0);
         let filled = self.slots.list_contributions();
         let filled = filled.map(|(owner, partition, cells)| (owner, partition, cells.clone()));
         for (owner, partition, cells) in Vec::from_iter(filled) {

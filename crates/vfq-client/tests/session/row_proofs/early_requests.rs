@@ -35,3 +35,21 @@ async fn answer_does_not_wait_for_the_proof_of_an_owner_that_the_round_excludes(
     assert_eq!(list_exclusions(&answer), ["7 offline"]);
     assert!(network.lock().row_proof_requests.iter().any(|&(_, owner)| owner == 7));
 }
+
+#[tokio::test]
+async fn owner_with_large_cells_is_asked_once_before_the_log_proofs() {
+    let count_by_code = "SELECT COUNT(*) FROM records GROUP BY diagnosis_code";
+    for (sql, is_partial) in [(COUNT_CHOLERA, false), (count_by_code, true)] {
+        let network = start_with_outbreak(None);
+        let session = network.connect().await;
+        session.query(COUNT_ALL, &require_coverage(1.0)).await.unwrap();
+        network.lock().hold_log_proofs_until_row_proof();
+        let answer = session.query(sql, &require_share(SHARE)).await.unwrap();
+        let summary = &answer.summary().statements[0];
+        let proved = if is_partial { &summary.partly_proved } else { &summary.proved };
+        assert_eq!((&proved[..], answer.stats.round_count), (&[OwnerId(7)][..], 1), "{sql}");
+        let requests = network.lock().row_proof_requests.clone();
+        assert!(requests.iter().all(|&(_, owner)| owner == 7), "requests {requests:?}");
+        assert!(!requests[1..].contains(&requests[0]), "requests {requests:?}");
+    }
+}
