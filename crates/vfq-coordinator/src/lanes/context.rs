@@ -18,7 +18,8 @@ use vfq_protocol::rounds::LaneUpdate;
 
 use super::delays::DelayBudgets;
 use super::links::{ConnectionId, OwnerLinks};
-use super::timing::{LANE_WEIGHT, MAX_LATE_SHARE, MAX_VERIFICATION_JOBS, PRIMARY_TIMEOUT};
+use super::takeover::PeerRecord;
+use super::timing::MAX_VERIFICATION_JOBS;
 use super::verification::{Signer, VerificationJob};
 
 /// What the driver of the machine must do.
@@ -95,40 +96,14 @@ pub struct Context {
     pub job_count: usize,
     /// The lanes whose replies wait for those.
     pub unverified_lanes: BTreeSet<LaneId>,
-    /// How timely each coordinator has logged its primary owners.
-    pub primaries: BTreeMap<MemberId, PrimaryRecord>,
+    /// Has each coordinator of any lane so far.
+    pub peers: BTreeMap<MemberId, PeerRecord>,
     /// The memory of all retained rounds.
     pub memory_bytes: usize,
     salt_key: [u8; 32],
     next_serial_number: u64,
     /// Indexed by owner.
     signers: Vec<Option<Signer>>,
-}
-
-/// The recent lanes for which one coordinator had logged no entry at the takeover.
-#[derive(Default)]
-pub struct PrimaryRecord {
-    /// Their moving share of all lanes.
-    late_share: f64,
-    /// The first takeover since a timely lane left that share below [`MAX_LATE_SHARE`].
-    late_since: Option<Duration>,
-}
-
-impl PrimaryRecord {
-    pub fn record_late_lane(&mut self, now: Duration) {
-        self.late_share += (1.0 - self.late_share) * LANE_WEIGHT;
-        self.late_since.get_or_insert(now);
-    }
-
-    pub fn record_timely_lane(&mut self) {
-        self.late_share *= 1.0 - LANE_WEIGHT;
-        self.late_since.take_if(|_| self.late_share < MAX_LATE_SHARE);
-    }
-
-    /// Returns whether the coordinator is dead or slow, so that its owners are asked at the dispatch.
-    pub fn is_late(&self, now: Duration) -> bool {
-        self.late_since.is_some_and(|time| now >= time + PRIMARY_TIMEOUT)
-    }
 }
 
 impl RoundBasis {
@@ -145,10 +120,11 @@ impl RoundBasis {
         self.routes.get_coordinators()[self.own_index].get_primary_owners().len()
     }
 
-    /// Returns the index in `routes` of the primary coordinator of the owner with `slot_index`.
-    pub fn get_primary_index(&self, slot_index: usize) -> usize {
-        self.routes.get_route(self.get_owners()[slot_index]).expect("the owner has a coordinator")
-            [0]
+    /// Returns the index in `routes` of the other coordinator of the owner with `slot_index`, or of
+    /// this one if it is the only one.
+    pub fn get_peer_index(&self, slot_index: usize) -> usize {
+        let route = self.routes.get_route(self.get_owners()[slot_index]);
+        route.expect("the owner has a route")[usize::from(slot_index < self.count_primary_owners())]
     }
 
     pub fn find_slot(&self, owner: OwnerId) -> Option<usize> {
@@ -185,7 +161,7 @@ impl Context {
             wakeups: BTreeMap::new(),
             job_count: 0,
             unverified_lanes: BTreeSet::new(),
-            primaries: BTreeMap::new(),
+            peers: BTreeMap::new(),
             memory_bytes: 0,
             salt_key,
             next_serial_number: 0,

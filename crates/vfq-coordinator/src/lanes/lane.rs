@@ -21,10 +21,10 @@ use super::delays::Delay;
 use super::entries::{LaneEntries, estimate_reply_memory};
 use super::links::SentRequest;
 use super::requests::{LaneRequests, Stage};
+use super::takeover::Takeover;
 use super::timing::{
-    HEARTBEAT_INTERVAL, MAJORITY_MARGIN_DIVISOR, MAX_NARROW_OWNERS, MAX_PROMPT_STATUS_OWNERS,
-    MAX_STATUS_DELAY, MIN_STATUS_INTERVAL, STATUS_INTERVAL_DIVISOR, TAKEOVER_DELAY,
-    TAKEOVER_FACTOR, Timer, Timers, is_congestion,
+    HEARTBEAT_INTERVAL, MAX_NARROW_OWNERS, MAX_PROMPT_STATUS_OWNERS, MAX_STATUS_DELAY,
+    MIN_STATUS_INTERVAL, STATUS_INTERVAL_DIVISOR, Timer, Timers,
 };
 
 pub struct LaneRun {
@@ -37,8 +37,6 @@ pub struct LaneRun {
     /// For each of `askers`, the owners that its retries have named.
     retried_owners: Vec<OwnerSet>,
     takeover: Takeover,
-    /// Whether each coordinator has logged an entry of the lane.
-    has_logged: Vec<bool>,
     status: Option<SentStatus>,
     /// When the status next changes without an event.
     status_change_time: Option<Duration>,
@@ -52,17 +50,6 @@ struct SentStatus {
     can_be_stale: bool,
 }
 
-/// When the lane asks its secondary owners.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Takeover {
-    /// Not before the results of its primary owners are logged.
-    Blocked,
-    /// Once their primary has logged nearly all of its owners, or at this time.
-    Scheduled(Duration),
-    /// It has asked them, or does so only on request.
-    Finished,
-}
-
 impl LaneRun {
     pub fn new(
         context: &mut Context,
@@ -73,11 +60,10 @@ impl LaneRun {
         let mut askers = Vec::from_iter(plan.scans().iter().flat_map(|scan| scan.askers.clone()));
         askers.sort_by_key(|asker| asker.request);
         askers.dedup();
-        let has_logged = vec![false; basis.routes.get_coordinators().len()];
         let requests = LaneRequests::new(plan, basis, now);
         let size_bytes = requests.size_bytes();
         context.memory_bytes += size_bytes;
-        let (entries, takeover) = (LaneEntries::default(), Takeover::Finished);
+        let (entries, takeover) = (LaneEntries::default(), Takeover::new(context, &requests, now));
         let (retried_owners, status) = (vec![OwnerSet::default(); askers.len()], None);
         Self {
             requests,
@@ -86,25 +72,15 @@ impl LaneRun {
             askers,
             retried_owners,
             takeover,
-            has_logged,
             status,
             status_change_time: None,
         }
     }
 
-    /// Asks the primary owners, and those of late primaries, unless they are asked or in an entry.
+    /// Asks the owners for which this coordinator is first, unless they are asked or in an entry.
     pub fn dispatch_lane(&mut self, context: &mut Context, now: Duration) {
-        let LaneRequests { basis, slots, .. } = &self.requests;
-        let is_late = |index: usize| {
-            let record = context.primaries.get(&basis.routes.get_coordinators()[index].id);
-            record.is_some_and(|record| record.is_late(now))
-        };
-        let indexes = Vec::from_iter((0..slots.len()).filter(|&index| {
-            (index < basis.count_primary_owners() || is_late(basis.get_primary_index(index)))
-                && slots[index].is_open()
-        }));
+        let indexes = self.takeover.start_dispatch(context, &self.requests, now);
         self.requests.ask_owners(context, indexes, true, now);
-        self.takeover = Takeover::Blocked;
         self.advance_lane(context, now);
     }
 
@@ -175,16 +151,14 @@ impl LaneRun {
         else {
             return;
         };
-        if !std::mem::replace(&mut self.has_logged[index], true)
-            && self.takeover != Takeover::Finished
-        {
-            context.primaries.entry(entry.coordinator).or_default().record_timely_lane();
-        }
         let owners = entry.owners.iter().filter_map(|index| routes.get_owners().get(index));
         let is_shared = |&&owner: &&_| {
             basis.routes.get_route(owner).is_some_and(|route| route.contains(&basis.own_index))
         };
-        for slot_index in owners.filter(is_shared).filter_map(|&owner| basis.find_slot(owner)) {
+        let slot_indexes =
+            Vec::from_iter(owners.filter(is_shared).filter_map(|&owner| basis.find_slot(owner)));
+        self.takeover.record_entry(context, &self.requests, (index, &slot_indexes), now);
+        for slot_index in slot_indexes {
             self.requests.slots[slot_index].is_logged = true;
             context.delay_budgets.record_result(basis.get_owners()[slot_index], entry.lane.lane);
         }
@@ -208,10 +182,7 @@ impl LaneRun {
                 });
             }
         }
-        if self.takeover != Takeover::Finished
-            || index == basis.own_index
-            || !self.entries.is_idle()
-        {
+        if !self.takeover.is_finished() || index == basis.own_index || !self.entries.is_idle() {
             context.wake_lane(entry.lane);
         }
     }
@@ -291,43 +262,8 @@ impl LaneRun {
     }
 
     fn take_over_owners(&mut self, context: &mut Context, timers: &mut Timers, now: Duration) {
-        let LaneRequests { start_time, basis, cost, slots, .. } = &self.requests;
-        if self.takeover == Takeover::Blocked
-            && self.requests.is_dispatch_answered()
-            && (self.entries.is_idle() || self.has_logged[basis.own_index])
-        {
-            self.takeover =
-                Takeover::Scheduled(*start_time + (now - *start_time) * TAKEOVER_FACTOR);
-        }
-        let Takeover::Scheduled(deadline) = &mut self.takeover else { return };
-        if 2 * self.has_logged.iter().filter(|&&it| it).count() > self.has_logged.len() {
-            *deadline = (*deadline).min(now + (now - *start_time) / MAJORITY_MARGIN_DIVISOR);
-        }
-        let deadline = (*deadline).max(*start_time + TAKEOVER_DELAY + cost.get_max_time());
-        // For each primary, how many owners it shares with this lane, and those in no entry.
-        let mut shares = vec![(0, Vec::new()); self.has_logged.len()];
-        for index in basis.count_primary_owners()..slots.len() {
-            let (count, missing) = &mut shares[basis.get_primary_index(index)];
-            *count += usize::from(slots[index].stage != Stage::Irrelevant);
-            missing.extend(slots[index].is_open().then_some(index));
-        }
-        let (mut indexes, mut is_finished) = (Vec::new(), true);
-        let primaries = basis.routes.get_coordinators().iter().zip(&self.has_logged);
-        for ((count, missing), (primary, &has_logged)) in shares.into_iter().zip(primaries) {
-            if count == 0 || (has_logged && !is_congestion(missing.len(), count)) {
-                indexes.extend(missing);
-            } else if timers.check_deadline(Timer::Takeover, deadline, now) {
-                if !has_logged {
-                    context.primaries.entry(primary.id).or_default().record_late_lane(now);
-                }
-                indexes.extend(missing);
-            } else {
-                is_finished = false;
-            }
-        }
-        if is_finished {
-            self.takeover = Takeover::Finished;
-        }
+        let lane = (&self.requests, self.entries.is_idle());
+        let indexes = self.takeover.take_due_slots(context, lane, timers, now);
         if !indexes.is_empty() {
             self.requests.ask_owners(context, indexes, false, now);
             self.requests.review_requests(context, timers, now);
@@ -349,7 +285,7 @@ impl LaneRun {
         }
         if self.requests.has_pending_request()
             || !self.entries.is_idle()
-            || self.takeover != Takeover::Finished
+            || !self.takeover.is_finished()
         {
             if get_send_time(self).is_some_and(|time| now >= time + HEARTBEAT_INTERVAL) {
                 self.status = None;

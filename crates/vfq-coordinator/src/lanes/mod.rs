@@ -20,6 +20,7 @@ mod links;
 mod openings;
 mod requests;
 mod rounds;
+mod takeover;
 pub mod timing;
 mod verification;
 

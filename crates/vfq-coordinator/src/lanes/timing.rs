@@ -77,7 +77,15 @@ pub const MAJORITY_MARGIN_DIVISOR: u32 = 2;
 pub const PRIMARY_TIMEOUT: Duration = Duration::from_millis(500);
 /// A primary is late until its entry precedes the takeover in all but this share of the lanes.
 pub const MAX_LATE_SHARE: f64 = 0.25;
-/// The weight of one lane in that share.
+/// A slow coordinator leaves its primary owners to a peer that logs them first in this share of the
+/// lanes. That frees its time for the owners whose other coordinator is slow or down too.
+pub const MIN_REPLACED_SHARE: f64 = 0.7;
+/// It does so for this long after the peer's last such entry, since the peer may have restarted.
+pub const DELEGATION_TIMEOUT: Duration = Duration::from_secs(2);
+/// It still asks them in one of this many lanes, to notice its own recovery. The number is odd,
+/// because the two kinds of lane can alternate.
+pub const PROBE_INTERVAL_LANES: usize = 7;
+/// The weight of one lane in those shares.
 pub const LANE_WEIGHT: f64 = 1.0 / 8.0;
 /// The least time between two statuses of a lane, unless blocks or a log proof follow.
 pub const MIN_STATUS_INTERVAL: Duration = Duration::from_millis(10);

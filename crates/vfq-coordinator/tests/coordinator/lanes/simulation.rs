@@ -94,6 +94,8 @@ pub struct Simulation {
     pub owners: Vec<OwnerModel>,
     /// A coordinator that receives nothing.
     pub dead_coordinator: Option<usize>,
+    /// The further time that the replies to each coordinator take.
+    pub reply_delays_ms: [u64; 2],
     pub drops_submissions: bool,
     pub is_recent: bool,
     pub requests: Vec<SentRequest>,
@@ -145,6 +147,7 @@ impl Simulation {
             machines,
             owners: vec![model; owner_count as usize],
             dead_coordinator: None,
+            reply_delays_ms: [0; 2],
             drops_submissions: false,
             is_recent: true,
             requests: Vec::new(),
@@ -382,7 +385,8 @@ impl Simulation {
                             };
                             self.requests.push(request.clone());
                             self.schedule_event(
-                                self.owners[owner.index()].reply_ms,
+                                self.owners[owner.index()].reply_ms
+                                    + self.reply_delays_ms[coordinator],
                                 Event::Reply(request),
                             );
                         }

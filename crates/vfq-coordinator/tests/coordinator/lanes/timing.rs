@@ -1,5 +1,7 @@
 //! When lanes ask, wait, log and report, while every party is honest.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use vfq_coordinator::lanes::{ConnectionId, Reachability};
 use vfq_core::ids::{MemberId, OwnerId};
@@ -341,6 +343,50 @@ fn secondary_asks_the_owners_of_a_dead_primary_after_100_ms_and_then_at_once_unt
     simulation.requests.clear();
     simulation.run_query(1_000);
     assert_eq!(simulation.requests.len(), 64);
+}
+
+/// Runs `count` queries, and returns for each its requests by coordinator, and when it was complete.
+fn run_queries(simulation: &mut Simulation, count: usize) -> Vec<([usize; 2], u64)> {
+    let run_query = |_| {
+        simulation.requests.clear();
+        let (start_ms, query) = (simulation.now_ms, simulation.run_query(1_000));
+        let entries = [0, 1].map(|index| simulation.verify_delivery(&query, 0, index).entries);
+        let mut times_ms = BTreeMap::new();
+        for (time_ms, owners) in entries.into_iter().flatten() {
+            owners.into_iter().for_each(|owner| _ = times_ms.entry(owner).or_insert(time_ms));
+        }
+        assert_eq!(times_ms.len(), simulation.owners.len());
+        let requests = simulation.requests.iter();
+        (
+            [0, 1].map(|index| requests.clone().filter(|it| it.coordinator == index).count()),
+            times_ms.into_values().max().unwrap() - start_ms,
+        )
+    };
+    (0..count).map(run_query).collect()
+}
+
+#[test]
+fn slow_coordinator_leaves_its_owners_to_the_other_until_it_recovers_or_the_other_fails() {
+    for is_recovery in [true, false] {
+        let (mut simulation, _) = start_network();
+        let primary_count = simulation.get_primary_owners(0).len();
+        simulation.reply_delays_ms[0] = 300;
+        run_queries(&mut simulation, 12);
+        let mut lanes = run_queries(&mut simulation, 7);
+        lanes.sort();
+        assert_eq!(lanes[..6], [([0, 64], LOGGED_MS); 6]);
+        assert_eq!(lanes[6], ([primary_count, 64], LOGGED_MS));
+        if is_recovery {
+            simulation.reply_delays_ms[0] = 0;
+            let lanes = run_queries(&mut simulation, 40);
+            assert!(lanes.iter().all(|lane| lane.1 == LOGGED_MS), "{lanes:?}");
+            assert_eq!(lanes[39].0, [primary_count, 64 - primary_count]);
+        } else {
+            simulation.dead_coordinator = Some(1);
+            let lanes = run_queries(&mut simulation, 2);
+            assert_eq!(lanes[1], ([64, 0], 300 + LOGGED_MS));
+        }
+    }
 }
 
 #[test]
