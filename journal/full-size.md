@@ -112,3 +112,7 @@ beside [a probe](../experiments/time-table/probe_network.py) that echoes single 
 
 Does the feed delay rounds through the coordinator's processor, its threads, or its bursts on the network? Only separate machines have a network interface that can queue.
 Two coordinators with 500 owners have the load that each of 16 has with 4,000, so 92 cores suffice.
+
+## Ninth question
+
+Do the first changes end the collapse of the seventh question's runs, and which phase is then the largest? The collapse needed slow hosts and 16 coordinators, so the same 82 machines run commit `1ccb778a` for a few minutes.
