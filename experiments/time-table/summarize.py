@@ -116,7 +116,8 @@ def main() -> None:
     for kind in ["Fast", "Slow"]:
         selected = [lane for name, lane in lanes.items() if name[1] == kind]
         print(f"{kind} lanes: {len(selected)}")
-        print_lanes(selected)
+        if selected:
+            print_lanes(selected)
     for machine in machines:
         print_machine(machine, arguments.start, arguments.end)
 
