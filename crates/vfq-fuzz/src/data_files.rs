@@ -1,7 +1,6 @@
 //! The files that owners load.
 
 use std::fs;
-use std::sync::Once;
 
 use vfq_core::ids::AttributeId;
 use vfq_files::fixtures::get_fixture_path;
@@ -47,8 +46,7 @@ fn read_parquet_files() -> Vec<Vec<u8>> {
 /// The rows of an accepted file satisfy the schema, and each has a position.
 fn check_file(input: &[u8]) -> Option<()> {
     // libFuzzer's panic hook would abort before the reader can return its error.
-    static PANIC_HANDLER: Once = Once::new();
-    PANIC_HANDLER.call_once(|| vfq_ingest::set_decoder_panic_handler(drop));
+    vfq_panic::abort_on_panic_if(|_| false);
     let schema = FIXTURE.state.catalog().attributes();
     let attributes = Vec::from_iter((0..).map(AttributeId).zip(schema.iter().cloned()));
     // Half of the inputs that have the column `note` also declare a key, a version and deletions.

@@ -35,7 +35,6 @@ mod unlabeled_subtotals;
 mod value;
 
 pub use error::{ColumnError, FieldError, IngestError, KeyError, Position, ValueError};
-pub use format::set_decoder_panic_handler;
 pub use input::{
     FileVersion, InputError, InputIds, LoadInput, LoadReport, Part, RecordLocations,
     check_table_logs, describe_parts, has_complete_ending, is_temporary_name,

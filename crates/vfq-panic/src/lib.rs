@@ -20,6 +20,8 @@ static HOOK_SELECTION: Once = Once::new();
 thread_local! {
     /// Whether a panic on this thread reaches [`catch_panic`].
     static IS_CAUGHT: Cell<bool> = const { Cell::new(false) };
+    /// Whether it reaches [`catch_input_panic`].
+    static IS_SILENT: Cell<bool> = const { Cell::new(false) };
 }
 
 /// The work for one request has panicked.
@@ -40,6 +42,9 @@ pub fn abort_on_panic_if(is_fatal: fn(&panic::PanicHookInfo) -> bool) {
     HOOK_SELECTION.call_once(|| {
         let previous_hook = panic::take_hook();
         panic::set_hook(Box::new(move |information| {
+            if IS_SILENT.get() {
+                return;
+            }
             if !IS_CAUGHT.get() && is_fatal(information) {
                 // A test harness would discard the output of `previous_hook` at an abort.
                 let _ = writeln!(io::stderr(), "aborting: {information}");
@@ -75,6 +80,15 @@ pub fn catch_panic<T>(work: &'static str, operation: impl FnOnce() -> T) -> Resu
     })
 }
 
+/// Like [`catch_panic`], for a library that panics on invalid input. That is no bug of this program,
+/// so the hook of [`abort_on_panic_if`] prints nothing, and nothing is logged or counted.
+pub fn catch_input_panic<T>(operation: impl FnOnce() -> T) -> Option<T> {
+    let was_silent = IS_SILENT.replace(true);
+    let result = panic::catch_unwind(AssertUnwindSafe(operation));
+    IS_SILENT.set(was_silent);
+    result.ok()
+}
+
 /// Like [`catch_panic`], for each poll of `future`.
 pub async fn catch_future_panic<F: Future>(
     work: &'static str,
@@ -103,6 +117,7 @@ mod tests {
             abort_on_uncaught_panic();
             let expected = Err(Panic { work: "test" });
             assert_eq!(catch_panic("test", || panic!("first")), expected);
+            assert_eq!(catch_input_panic(|| panic!("silent")), None::<()>);
             let future = async {
                 tokio::task::yield_now().await;
                 panic!("second")

@@ -15,7 +15,6 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 
 use self::csv::CsvSource;
 use self::json_lines::JsonLinesSource;
-pub use self::parquet::set_decoder_panic_handler;
 use self::parquet::{ParquetInput, ParquetSource};
 pub(crate) use self::text::MAX_ROW_SIZE_BYTES;
 use self::text::TextReader;

@@ -24,7 +24,6 @@ pub use self::input::ParquetInput;
 use self::key_text::KeyEncoding;
 use self::pages::PageDecoder;
 use self::panics::catch_decoder_panic;
-pub use self::panics::set_decoder_panic_handler;
 use self::records::RecordFilter;
 use self::values::check_row_count;
 use self::zeros::ZeroChecker;

@@ -26,7 +26,7 @@ use self::report::{Reporter, describe_duplicate, describe_skipped_parts, describ
 use self::stream::{SentLoad, send_input};
 use super::publication::{report_failed_output, report_publication};
 use super::{PublishArguments, classify_error};
-use crate::exit::{CommandResult, Failure, FailureKind};
+use crate::exit::{CommandResult, Failure};
 use crate::output::print_diagnostic;
 
 #[derive(clap::Args)]
@@ -92,12 +92,6 @@ impl Arguments {
         // No connection is open while a pipe is read, since its writer can take hours.
         let input = LoadInput::open(&self.data_files, self.file_pattern.as_ref())
             .map_err(|error| reporter.report_input_error(error))?;
-        let name = input.name.clone();
-        // Exiting aborts the load.
-        vfq_ingest::set_decoder_panic_handler(move |error| {
-            reporter.report_input_error(InputError::new(&name, error)).report();
-            std::process::exit(FailureKind::Usage as i32);
-        });
         let declaration = Declaration { name: input.absolute_name.clone(), ..declaration };
         let input = input.into();
         let load = Load { arguments: self, input, options, declaration, key_secret, reporter };
