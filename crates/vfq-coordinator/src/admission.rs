@@ -14,6 +14,7 @@ use vfq_verify::Trust;
 
 use crate::limits::{MAX_BURST, MAX_CONNECTIONS_PER_KEY, MAX_MIRROR_AGE, MAX_REQUESTS_PER_SECOND};
 use crate::mirror::Mirror;
+use crate::submission_window::SubmissionWindow;
 
 /// The account of every enrolled key that has connected.
 pub struct Accounts {
@@ -65,6 +66,7 @@ impl Accounts {
 
 /// The resources that one key uses over all of its connections.
 pub struct Account {
+    pub submissions: SubmissionWindow,
     connection_slots: Arc<Semaphore>,
     /// When the requests charged so far would end at the sustained rate (generic cell rate
     /// algorithm).
@@ -74,6 +76,7 @@ pub struct Account {
 impl Default for Account {
     fn default() -> Self {
         Self {
+            submissions: SubmissionWindow::for_analyst(),
             connection_slots: Arc::new(Semaphore::new(MAX_CONNECTIONS_PER_KEY)),
             charged_until: Mutex::new(Instant::now()),
         }

@@ -177,14 +177,14 @@ impl PeerHandler {
             (Request::JoinRound { request, known_size }, Principal::Analyst(analyst))
                 if request.body.analyst == analyst =>
             {
-                let round = timeout(SYNC_TIMEOUT, backend.join_round(request)).await;
-                let round = round.map_err(|_| build_checkpoint_timeout_error(SYNC_TIMEOUT))??;
+                let round = backend.join_round(&peer.account, request).await?;
                 Response::Round(self.build_round_update(&round, known_size).await?)
             }
             (Request::QueueScans(request), Principal::Analyst(analyst))
                 if request.body.analyst == analyst =>
             {
-                backend.queue_scans(request, Purpose::Backup).await?
+                backend.queue_scans(&peer.account, &request, Purpose::Backup).await?;
+                Response::Done
             }
             (Request::GetRound { first, known_size }, Principal::Analyst(analyst)) => {
                 self.require_recent_checkpoint().await?;

@@ -2,6 +2,7 @@
 //!
 //! Entries share a connection with those requests. If the leader cannot even refuse requests as fast
 //! as they arrive, its unbounded backlog would stop every lane. So the backlog stays here.
+//! While the leader's queue is full, requests are also refused here, which costs the leader nothing.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -9,7 +10,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
-use vfq_protocol::{RequestError, Response};
+use vfq_protocol::RequestError;
+use vfq_protocol::rounds::Admission;
 
 /// The requests in flight from all coordinators together.
 const NETWORK_WINDOW: usize = 256;
@@ -22,21 +24,26 @@ const OVERLOAD_DELAY: Duration = Duration::from_secs(1);
 /// A gap of this length in those waits, or in the leader's responses, restarts that time. So the
 /// backlog of an election causes no refusal.
 const MAX_GAP: Duration = Duration::from_millis(400);
+/// The time for which a full queue at the leader is assumed to stay full: the shortest round.
+const FULL_QUEUE_TIME: Duration = Duration::from_millis(25);
 
-type Outcome = Result<Response, RequestError>;
+/// The leader's answer, or `None` if the request was omitted.
+type Outcome = Result<Option<Admission>, RequestError>;
 
 /// Why a request is submitted.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
     /// The leader may not have it.
     First,
-    /// The leader has accepted it, and may have failed since. A busy coordinator omits this.
+    /// A leader has admitted it, so only a leader may refuse it.
     Repeat,
-    /// Another coordinator submits it too. It is also omitted while the leader refuses requests.
+    /// Another coordinator submits it too. It is omitted while the window is busy or the leader
+    /// refuses requests.
     Backup,
 }
 
 pub struct SubmissionWindow {
+    size: usize,
     permits: Semaphore,
     times: Mutex<Times>,
 }
@@ -44,45 +51,62 @@ pub struct SubmissionWindow {
 #[derive(Default)]
 struct Times {
     last_response: Option<Instant>,
-    last_refusal: Option<Instant>,
+    last_full_queue: Option<Instant>,
     first_long_wait: Option<Instant>,
     last_long_wait: Option<Instant>,
 }
 
 impl Default for SubmissionWindow {
     fn default() -> Self {
-        Self { permits: Semaphore::new(NETWORK_WINDOW), times: Mutex::default() }
+        Self::new(NETWORK_WINDOW)
     }
 }
 
 impl SubmissionWindow {
-    /// Runs `call` within the share of one of `coordinator_count` coordinators. The result of an
-    /// omitted call is [`Response::Done`].
+    fn new(size: usize) -> Self {
+        Self { size, permits: Semaphore::new(size), times: Mutex::default() }
+    }
+
+    /// Returns a window that leaves half of the coordinator's to the other analysts.
+    pub fn for_analyst() -> Self {
+        Self::new(NETWORK_WINDOW / 2)
+    }
+
+    /// Runs `call` within the share of one of `coordinator_count` coordinators.
     pub async fn run_call(
         &self,
         coordinator_count: usize,
         purpose: Purpose,
         call: impl Future<Output = Outcome>,
     ) -> Outcome {
-        if (purpose != Purpose::First && self.permits.available_permits() < NETWORK_WINDOW / 2)
-            || (purpose == Purpose::Backup && is_recent(self.times.lock().last_refusal))
-        {
-            return Ok(Response::Done);
+        let full_time = self.times.lock().last_full_queue;
+        match purpose {
+            Purpose::First if full_time.is_some_and(|time| time.elapsed() < FULL_QUEUE_TIME) => {
+                return Err(Admission::build_full_queue_error());
+            }
+            Purpose::Backup
+                if is_recent(full_time) || self.permits.available_permits() < self.size / 2 =>
+            {
+                return Ok(None);
+            }
+            _ => {}
         }
         let weight = coordinator_count.clamp(1, NETWORK_WINDOW / MIN_WINDOW);
         let mut acquisition = pin!(self.permits.acquire_many(weight as u32));
         let _permits = loop {
             match timeout(QUEUE_TIMEOUT, &mut acquisition).await {
                 Ok(permits) => break permits,
+                Err(_) if purpose == Purpose::Repeat => {}
                 Err(_) => self.record_long_wait()?,
             }
         };
         let outcome = call.await;
         let (mut times, now) = (self.times.lock(), Some(Instant::now()));
         match outcome {
-            Err(RequestError::Unavailable(_)) => {}
-            Err(RequestError::Overloaded(_)) => {
-                (times.last_response, times.last_refusal) = (now, now)
+            Err(RequestError::Unavailable(_)) | Ok(None) => {}
+            Ok(Some(Admission::QueueFull)) => {
+                (times.last_response, times.last_full_queue) = (now, now);
+                return Err(Admission::build_full_queue_error());
             }
             _ => times.last_response = now,
         }
@@ -127,7 +151,7 @@ mod tests {
             let call = async {
                 idle_time.set(idle_time.get().max(Instant::now()) + Duration::from_millis(10));
                 sleep_until(idle_time.get()).await;
-                Ok(Response::Done)
+                Ok(Some(Admission::Queued(Duration::ZERO)))
             };
             (window.run_call(16, Purpose::First, call).await.is_ok(), time.elapsed())
         };
@@ -146,17 +170,59 @@ mod tests {
         assert!(offer_requests(25, 2_500).await.iter().all(|outcome| outcome.0));
     }
 
+    /// Returns whether a request with `purpose` reaches a leader that gives `outcome`.
+    async fn reaches_leader(window: &SubmissionWindow, purpose: Purpose, outcome: Outcome) -> bool {
+        let is_called = Cell::new(false);
+        let call = async {
+            is_called.set(true);
+            outcome
+        };
+        let _ = window.run_call(2, purpose, call).await;
+        is_called.get()
+    }
+
     #[tokio::test(start_paused = true)]
-    async fn backup_is_omitted_while_the_leader_refuses_requests() {
-        let (window, call_count) = (SubmissionWindow::default(), Cell::new(0));
-        for (delay, expected) in [(Duration::ZERO, 1), (MAX_GAP / 2, 1), (MAX_GAP / 2, 2)] {
+    async fn full_queue_spares_the_leader_new_requests_and_backups_but_no_repeat() {
+        let window = SubmissionWindow::default();
+        assert!(reaches_leader(&window, Purpose::Backup, Ok(Some(Admission::QueueFull))).await);
+        for (delay, expected) in [
+            (Duration::ZERO, [false, true, false]),
+            (FULL_QUEUE_TIME, [true, true, false]),
+            (MAX_GAP, [true; 3]),
+        ] {
             sleep(delay).await;
-            let call = async {
-                call_count.set(call_count.get() + 1);
-                Err(RequestError::Overloaded(String::new()))
-            };
-            let _ = window.run_call(2, Purpose::Backup, call).await;
-            assert_eq!(call_count.get(), expected);
+            let calls = [Purpose::First, Purpose::Repeat, Purpose::Backup]
+                .map(|purpose| reaches_leader(&window, purpose, Ok(None)));
+            assert_eq!(join_all(calls).await, expected);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn refusal_of_one_analyst_affects_no_other_request() {
+        let (window, refusal) = (SubmissionWindow::default(), RequestError::Overloaded("".into()));
+        for purpose in [Purpose::First, Purpose::First, Purpose::Backup] {
+            assert!(reaches_leader(&window, purpose, Err(refusal.clone())).await);
+        }
+    }
+
+    /// The leader takes 10 ms for each call, and the flood is 25 times what the window passes.
+    #[tokio::test(start_paused = true)]
+    async fn flood_of_one_analyst_delays_no_other_request() {
+        let (window, flood) = (SubmissionWindow::default(), SubmissionWindow::for_analyst());
+        let (start, call_time) = (Instant::now(), Duration::from_millis(10));
+        let submit_request = async |index: u32| {
+            let time = start + Duration::from_micros(100) * index;
+            sleep_until(time).await;
+            let call = window.run_call(32, Purpose::First, async {
+                sleep(call_time).await;
+                Ok(Some(Admission::Queued(Duration::ZERO)))
+            });
+            if index.is_multiple_of(100) {
+                assert!(call.await.is_ok() && time.elapsed() <= call_time + call_time / 5);
+            } else {
+                let _ = flood.run_call(32, Purpose::First, call).await;
+            }
+        };
+        join_all((0..20_000).map(submit_request)).await;
     }
 }

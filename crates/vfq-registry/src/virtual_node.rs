@@ -123,7 +123,7 @@ impl VirtualNode {
         now: Duration,
         client_key: PublicKey,
         request: Request,
-    ) -> Result<(), RequestError> {
+    ) -> Result<Response, RequestError> {
         let (ignores_exclusivity, keys) = (self.ignores_exclusivity, self.genesis.clone());
         self.step_node(now, |node, effects| {
             let status = node.get_status();
@@ -143,16 +143,16 @@ impl VirtualNode {
                             scan.lane = Lane::Slow;
                         }
                     }
-                    node.submit_round_request(request, effects)
+                    node.submit_round_request(request, effects).map(Response::Admission)
                 }
                 Request::SubmitBlocks(entry) => {
                     authenticate_submission(&log.sealed.state, client_key, &entry)?;
-                    node.submit_blocks(entry, effects)
+                    node.submit_blocks(entry, effects).map(|()| Response::Done)
                 }
                 Request::Submit(write) => {
                     let (encoded_write, reply) = (encode(&write).into(), oneshot::channel().0);
                     node.submit_write(AuthenticatedWrite { encoded_write, reply });
-                    Ok(())
+                    Ok(Response::Done)
                 }
                 _ => Err(RequestError::Forbidden),
             }

@@ -11,6 +11,7 @@ use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant, SystemTime};
 
 use metrics::{counter, gauge};
+use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
@@ -31,6 +32,7 @@ use crate::lanes::{
 use crate::limits::{MAX_MIRROR_AGE, MAX_RESULT_MEMORY_BYTES, POLL_INTERVAL, SWEEP_INTERVAL};
 use crate::mirror::RoundEvents;
 use crate::owners::OwnerEvent;
+use crate::round_requests::ListedRequests;
 
 /// An older round is sent to owners only on request, so that a coordinator that catches up does not
 /// flood them.
@@ -46,6 +48,8 @@ pub struct LaneHandle {
     calls: mpsc::UnboundedSender<Call>,
     /// The committed rounds that admit entries.
     pub open_rounds: watch::Sender<BTreeMap<RoundId, Arc<OpenRound>>>,
+    /// The requests of those rounds. It changes only while `open_rounds` is locked.
+    pub listed_requests: Mutex<ListedRequests>,
     /// The size of the updates that wait for slow subscribers.
     pub backlog_bytes: AtomicUsize,
 }
@@ -79,7 +83,8 @@ pub struct Driver {
 impl LaneHandle {
     pub fn new() -> (Self, mpsc::UnboundedReceiver<Call>) {
         let (calls, receiver) = mpsc::unbounded_channel();
-        (Self { calls, open_rounds: Default::default(), backlog_bytes: 0.into() }, receiver)
+        let (open_rounds, listed_requests, backlog_bytes) = Default::default();
+        (Self { calls, open_rounds, listed_requests, backlog_bytes }, receiver)
     }
 
     /// Runs `call` on the driver's task.
@@ -236,8 +241,11 @@ impl Driver {
 
     fn handle_checkpoint(&mut self, RoundEvents { sealed, mut entries }: RoundEvents) {
         self.backend.lanes.open_rounds.send_if_modified(|rounds| {
-            while rounds.first_key_value().is_some_and(|(id, _)| !sealed.state.is_round_open(*id)) {
-                rounds.pop_first();
+            let mut listed_requests = self.backend.lanes.listed_requests.lock();
+            while let Some(first) = rounds.first_entry()
+                && !sealed.state.is_round_open(*first.key())
+            {
+                listed_requests.remove_round(&first.remove());
             }
             let old_count = rounds.len();
             for entry in &entries {
@@ -245,7 +253,9 @@ impl Driver {
                     let sealed =
                         (sealed.checkpoint.size() == id.checkpoint_size()).then(|| sealed.clone());
                     let (content, manifest) = (content.clone(), manifest.clone());
-                    rounds.insert(id, Arc::new(OpenRound { id, content, manifest, sealed }));
+                    let round = Arc::new(OpenRound { id, content, manifest, sealed });
+                    listed_requests.add_round(&round);
+                    rounds.insert(id, round);
                 }
             }
             rounds.len() > old_count

@@ -27,7 +27,9 @@ use vfq_net::{
     Endpoint, LaneService, Link, LinkError, LinkOptions, Listener, Responder, serve_requests,
 };
 use vfq_protocol::proofs::MissingReason;
-use vfq_protocol::rounds::{LaneEvent, LaneRequest, LaneStatus, OwnerDelay, RetryRequest};
+use vfq_protocol::rounds::{
+    Admission, LaneEvent, LaneRequest, LaneStatus, OwnerDelay, RetryRequest,
+};
 use vfq_protocol::{Request, RequestError, Response};
 use vfq_registry::log_copy::{CopyRequest, CopyResponse};
 use vfq_replica::testing::{TestRegistry, derive_key};
@@ -36,6 +38,8 @@ use vfq_verify::Trust;
 use crate::mock_owner::MockOwner;
 
 pub const REGISTRY_SIZE: usize = 3;
+/// Longer than a coordinator waits for a leader.
+pub const QUEUE_TIMEOUT: Duration = Duration::from_secs(6);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const SEAL_INTERVAL: Duration = Duration::from_millis(100);
 const TEST_TIMEOUT: Duration = Duration::from_secs(120);
@@ -59,6 +63,8 @@ pub struct MockRegistry {
     /// The roots that the nodes read from the log, by log index.
     pub replaced_roots:
         std::collections::BTreeMap<u64, vfq_core::keys::Signed<vfq_core::root::OwnerRoot>>,
+    /// The node and the time of each `QueueScans`. The first is admitted, and times out.
+    pub submissions: Vec<(usize, Instant)>,
     nonce_roots: Vec<Hash>,
     /// The content of each round, with the index of its entry.
     rounds: Vec<(usize, Arc<Round>)>,
@@ -85,6 +91,7 @@ impl Network {
             faults: [None; REGISTRY_SIZE],
             followed_indexes: Vec::new(),
             replaced_roots: Default::default(),
+            submissions: Vec::new(),
             nonce_roots: Vec::new(),
             rounds: Vec::new(),
         }));
@@ -417,6 +424,12 @@ async fn handle_request(
             let root = registry.replaced_roots.get(&index).cloned();
             let error = RequestError::Invalid(format!("the mock cannot read log index {index}"));
             Ok(CopyResponse::Root(Some(root.ok_or(error)?.into())).into())
+        }
+        Request::QueueScans(_) => {
+            registry.submissions.push((index, Instant::now()));
+            let timeout = QUEUE_TIMEOUT.checked_sub(registry.submissions[0].1.elapsed());
+            let timeout = timeout.ok_or(RequestError::Overloaded("the queue's timeout".into()))?;
+            Ok(Response::Admission(Admission::Queued(timeout)))
         }
         Request::SealNonces(root) => {
             registry.nonce_roots.push(root);

@@ -4,6 +4,7 @@ mod access;
 mod fan_out;
 mod fixture;
 mod forged_rounds;
+mod joins;
 mod lanes;
 mod mirror;
 mod mock_owner;

@@ -34,7 +34,7 @@ use vfq_core::keys::{PublicKey, SecretKey, Signed};
 use vfq_core::round::ResultBlocks;
 use vfq_core::sync::Nonce;
 use vfq_protocol::RequestError;
-use vfq_protocol::rounds::RoundProposal;
+use vfq_protocol::rounds::{Admission, RoundProposal};
 
 use self::incarnation::{Incarnation, Phase};
 use self::message::PeerMessage;
@@ -293,7 +293,7 @@ impl Node {
         &mut self,
         request: AuthenticatedRequest,
         environment: &dyn Environment,
-    ) -> Result<(), RequestError> {
+    ) -> Result<Admission, RequestError> {
         let sequencer = self.get_sequencer()?;
         sequencer.advance_time(environment.read_monotonic_clock());
         sequencer.add_request(request)

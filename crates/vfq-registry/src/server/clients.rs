@@ -26,7 +26,7 @@ use super::attestations::prove_attestations;
 use super::authentication::Authenticator;
 use super::driver::{DriverHandle, Input};
 use super::log_copy::CopyService;
-use super::rounds::RoundService;
+use super::rounds::{RecentAnswers, RoundService};
 use super::service_state::{
     RequestResult, build_out_of_service_error, check_leadership, get_leader_log,
 };
@@ -53,13 +53,14 @@ pub(super) fn accept_clients(
     Ok(async move {
         let mut connections = JoinSet::new();
         let (mut authenticators, attestation_lock) = (BTreeMap::new(), Arc::<Mutex<()>>::default());
+        let answers = Arc::<RecentAnswers>::default();
         loop {
             let (connection, ()) = listener.accept().await;
             while connections.try_join_next().is_some() {}
             let authenticator = authenticators
                 .entry(connection.peer_key())
                 .or_insert_with(|| authenticator.clone_with_new_quota());
-            let rounds = RoundService::new(driver.clone());
+            let rounds = RoundService::new(driver.clone(), answers.clone());
             connections.spawn(serve_client(
                 driver.clone(),
                 authenticator.clone(),

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
+use std::iter::from_fn;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -15,7 +16,7 @@ use vfq_core::keys::{PublicKey, Signed};
 use vfq_core::round::ResultBlocks;
 use vfq_core::sync::Nonce;
 use vfq_protocol::RequestError;
-use vfq_protocol::rounds::RoundProposal;
+use vfq_protocol::rounds::{Admission, RoundProposal};
 
 use crate::NodeStatus;
 use crate::log_copy::{CopyRequest, CopyResponse};
@@ -32,6 +33,9 @@ pub(super) type PeerQueues = Arc<Mutex<BTreeMap<usize, mpsc::Sender<PeerMessage>
 /// Senders wait while this many inputs are queued.
 const MAX_QUEUED_INPUTS: usize = 256;
 
+/// The most analysts' requests that precede one flush. Every other input precedes them.
+const MAX_FLUSHED_REQUESTS: usize = 64;
+
 /// A feed that lags by more checkpoints than this ends.
 const MAX_QUEUED_CHECKPOINTS: usize = 128;
 
@@ -43,16 +47,18 @@ pub(super) enum Input {
     Disconnect(PublicKey),
     Writes(Vec<AuthenticatedWrite>),
     NonceRoot(PublicKey, Hash, oneshot::Sender<Result<(), RequestError>>),
-    RoundRequest(AuthenticatedRequest, oneshot::Sender<Result<(), RequestError>>),
     Blocks(Signed<ResultBlocks>, oneshot::Sender<Result<(), RequestError>>),
     Copy(PublicKey, CopyRequest, oneshot::Sender<Result<CopyResponse, RequestError>>),
     Restore(LogImage, oneshot::Sender<Result<CopyResponse, RequestError>>),
 }
 
+type RoundRequestInput = (AuthenticatedRequest, oneshot::Sender<Result<Admission, RequestError>>);
+
 /// The tasks' side of the driver. The driver stops when every clone is dropped.
 #[derive(Clone)]
 pub(super) struct DriverHandle {
     inputs: mpsc::Sender<Input>,
+    round_requests: mpsc::Sender<RoundRequestInput>,
     genesis_key: PublicKey,
     /// The coordinators that the node admits while it has no checkpoint.
     pub coordinator_keys: watch::Receiver<Vec<PublicKey>>,
@@ -69,6 +75,16 @@ impl DriverHandle {
     /// The input is dropped if the driver has stopped.
     pub async fn send_input(&self, input: Input) {
         let _ = self.inputs.send(input).await;
+    }
+
+    /// Returns the node's answer to `request`, or `None` if the driver has stopped.
+    pub async fn submit_round_request(
+        &self,
+        request: AuthenticatedRequest,
+    ) -> Option<Result<Admission, RequestError>> {
+        let (reply, outcome) = oneshot::channel();
+        self.round_requests.send((request, reply)).await.ok()?;
+        outcome.await.ok()
     }
 
     /// Returns `None` while the node must answer no client.
@@ -104,6 +120,7 @@ pub(super) fn start_driver(
     #[cfg(feature = "simulation")] fault_hook: Option<Arc<dyn crate::FaultHook>>,
 ) -> io::Result<DriverHandle> {
     let (input_sender, inputs) = mpsc::channel(MAX_QUEUED_INPUTS);
+    let (request_sender, round_requests) = mpsc::channel(MAX_QUEUED_INPUTS);
     let node_index = settings.node_index;
     let mut environment = ServerEnvironment {
         peer_queues,
@@ -121,6 +138,7 @@ pub(super) fn start_driver(
     };
     let handle = DriverHandle {
         inputs: input_sender,
+        round_requests: request_sender,
         genesis_key: settings.genesis.body.steward_key,
         coordinator_keys: environment.coordinator_keys.subscribe(),
         status: environment.status.subscribe(),
@@ -133,7 +151,7 @@ pub(super) fn start_driver(
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
     std::thread::Builder::new().name(format!("registry-{node_index}")).spawn(move || {
         let _span = tracing::error_span!("registry", node_index).entered();
-        runtime.block_on(run_node(settings, inputs, &mut environment));
+        runtime.block_on(run_node(settings, inputs, round_requests, &mut environment));
         // Closing is not enough while a forked child that has not yet called exec shares the file.
         let _ = directory_lock.unlock();
     })?;
@@ -143,6 +161,7 @@ pub(super) fn start_driver(
 async fn run_node(
     settings: NodeSettings,
     mut inputs: mpsc::Receiver<Input>,
+    mut round_requests: mpsc::Receiver<RoundRequestInput>,
     environment: &mut ServerEnvironment,
 ) {
     let mut node = Node::open(settings, Nonce(rand::random()), environment);
@@ -150,6 +169,7 @@ async fn run_node(
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
     let (mut received, finished_tasks) = (Vec::new(), environment.finished_tasks.clone());
     loop {
+        let mut first_request = None;
         let deadline = node.get_deadline();
         let flush_time = environment.start_time + deadline.unwrap_or_default();
         tokio::select! {
@@ -165,9 +185,14 @@ async fn run_node(
             },
             () = finished_tasks.notified() => {}
             () = tokio::time::sleep_until(flush_time.into()), if deadline.is_some() => {}
+            Some(request) = round_requests.recv() => first_request = Some(request),
         }
         // One flush covers all inputs that arrived during the previous one: a group commit.
         received.drain(..).for_each(|input| handle_input(&mut node, input, environment));
+        let requests = first_request.into_iter().chain(from_fn(|| round_requests.try_recv().ok()));
+        for (request, reply) in requests.take(MAX_FLUSHED_REQUESTS) {
+            let _ = reply.send(node.submit_round_request(request, environment));
+        }
         node.flush(environment);
         environment.publish_status(&node);
     }
@@ -181,9 +206,6 @@ fn handle_input(node: &mut Node, input: Input, environment: &mut ServerEnvironme
         Input::Disconnect(peer_key) => node.handle_disconnect(peer_key),
         Input::Writes(writes) => writes.into_iter().for_each(|write| node.submit_write(write)),
         Input::NonceRoot(key, root, reply) => drop(reply.send(node.submit_nonce_root(key, root))),
-        Input::RoundRequest(request, reply) => {
-            drop(reply.send(node.submit_round_request(request, environment)))
-        }
         Input::Blocks(entry, reply) => drop(reply.send(node.submit_blocks(entry, environment))),
         Input::Copy(client_key, request, reply) => {
             drop(reply.send(node.handle_copy_request(client_key, request, environment)))

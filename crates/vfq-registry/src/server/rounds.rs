@@ -1,12 +1,19 @@
 //! Serves coordinators' requests about rounds. Signatures are checked off the consensus thread.
 
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
 use metrics::counter;
-use tokio::sync::{Semaphore, oneshot};
+use parking_lot::Mutex;
+use tokio::sync::{OnceCell, Semaphore, oneshot};
 use vfq_core::encoding::count_encoded_bytes;
-use vfq_core::keys::{PublicKey, Signed};
+use vfq_core::hash::Hash;
+use vfq_core::keys::{PublicKey, Signable, Signed};
 use vfq_core::round::{ResultBlocks, RoundRequest};
 use vfq_net::Responder;
 use vfq_panic::catch_panic;
+use vfq_protocol::rounds::Admission;
 use vfq_protocol::{RequestError, Response};
 
 use super::driver::{DriverHandle, Input};
@@ -26,29 +33,75 @@ const MAX_QUEUED_BYTES: usize = 16 << 20;
 /// Up to this size, a check with at most one signature takes less time than waking another thread.
 const MAX_INLINE_CHECK_BYTES: usize = 32 << 10;
 
+/// The time for which the copies of a request get one answer.
+const ANSWER_LIFETIME: Duration = Duration::from_millis(200);
+
+/// The queue's answer to a request. A copy that fails its check leaves it empty.
+type AnswerCell = OnceCell<Result<Admission, RequestError>>;
+
+/// Lets the copies of a request, which several coordinators submit at once, share one check.
+#[derive(Default)]
+pub(super) struct RecentAnswers(Mutex<AnswerTable>);
+
+#[derive(Default)]
+struct AnswerTable {
+    cells: HashMap<Hash, Arc<AnswerCell>>,
+    expiries: VecDeque<(Instant, Hash)>,
+}
+
+impl RecentAnswers {
+    fn get_cell(&self, digest: Hash) -> Arc<AnswerCell> {
+        let (AnswerTable { cells, expiries }, now) = (&mut *self.0.lock(), Instant::now());
+        while let Some((_, digest)) = expiries.pop_front_if(|(time, _)| *time <= now) {
+            cells.remove(&digest);
+        }
+        let create_cell = || {
+            expiries.push_back((now + ANSWER_LIFETIME, digest));
+            Arc::default()
+        };
+        cells.entry(digest).or_insert_with(create_cell).clone()
+    }
+}
+
 /// The handler of one connection.
 pub(super) struct RoundService {
     driver: DriverHandle,
+    answers: Arc<RecentAnswers>,
     threads: Semaphore,
     free_bytes: Semaphore,
 }
 
 impl RoundService {
-    pub fn new(driver: DriverHandle) -> Self {
+    pub fn new(driver: DriverHandle, answers: Arc<RecentAnswers>) -> Self {
         let [threads, free_bytes] = [MAX_CONCURRENT_CHECKS, MAX_QUEUED_BYTES].map(Semaphore::new);
-        Self { driver, threads, free_bytes }
+        Self { driver, answers, threads, free_bytes }
     }
 
     pub async fn queue_scans(&self, request: Signed<RoundRequest>) -> RequestResult {
-        let log = get_leader_log(&self.driver)?;
-        let size_bytes = count_encoded_bytes(&request);
-        let check = move || authenticate_request(&log.sealed.state, request);
-        let request =
-            self.run_light_check(size_bytes, check).await?.map_err(RequestError::Rejected)?;
-        let result = self.send_input(|reply| Input::RoundRequest(request, reply)).await;
-        let outcome = result.as_ref().map_or_else(RequestError::get_label, |_| "ok");
-        counter!("vfq_registry_round_requests_total", "outcome" => outcome).increment(1);
-        result.map(|()| Response::Done)
+        let (log, size_bytes) = (get_leader_log(&self.driver)?, count_encoded_bytes(&request));
+        // A large request has no backup, and its check can wait for this connection's threads.
+        let answer = match size_bytes <= MAX_INLINE_CHECK_BYTES {
+            true => self.answers.get_cell(request.body.compute_digest(log.sealed.state.network())),
+            false => Arc::default(),
+        };
+        let admit_request = async || {
+            let check = move || authenticate_request(&log.sealed.state, request);
+            let request =
+                self.run_light_check(size_bytes, check).await?.map_err(RequestError::Rejected)?;
+            let result = self.driver.submit_round_request(request).await;
+            let result = result.ok_or_else(build_out_of_service_error)?;
+            let outcome = match &result {
+                Ok(Admission::Queued(_)) => "ok",
+                Ok(Admission::QueueFull) => "overloaded",
+                Err(error) => error.get_label(),
+            };
+            counter!("vfq_registry_round_requests_total", "outcome" => outcome).increment(1);
+            match result {
+                Ok(_) | Err(RequestError::Overloaded(_)) => Ok(result),
+                Err(error) => Err(error),
+            }
+        };
+        answer.get_or_try_init(admit_request).await?.clone().map(Response::Admission)
     }
 
     pub async fn submit_blocks(
@@ -60,7 +113,9 @@ impl RoundService {
         let check =
             move || authenticate_submission(&log.sealed.state, client_key, &entry).map(|()| entry);
         let entry = self.run_light_check(size_bytes, check).await??;
-        self.send_input(|reply| Input::Blocks(entry, reply)).await.map(|()| Response::Done)
+        let (reply, outcome) = oneshot::channel();
+        self.driver.send_input(Input::Blocks(entry, reply)).await;
+        outcome.await.map_err(|_| build_out_of_service_error())?.map(|()| Response::Done)
     }
 
     /// Ends with an error when the node ceases to lead.
@@ -105,14 +160,5 @@ impl RoundService {
         let result = tokio::task::spawn_blocking(|| catch_panic("a signature check", check)).await;
         let result = result.map_err(|_| build_out_of_service_error())?;
         result.map_err(|panic| RequestError::Unavailable(panic.to_string()))
-    }
-
-    async fn send_input(
-        &self,
-        build_input: impl FnOnce(oneshot::Sender<Result<(), RequestError>>) -> Input,
-    ) -> Result<(), RequestError> {
-        let (reply, outcome) = oneshot::channel();
-        self.driver.send_input(build_input(reply)).await;
-        outcome.await.map_err(|_| build_out_of_service_error())?
     }
 }

@@ -206,7 +206,9 @@ fn new_leader_puts_no_logged_request_in_another_round() {
         };
         let leader = cluster.find_leader().unwrap();
         cluster
-            .step_node(leader, |node, effects| node.submit_round_request(request, effects).unwrap())
+            .step_node(leader, |node, effects| {
+                node.submit_round_request(request, effects).unwrap();
+            })
             .unwrap();
         cluster.run_for(500).unwrap();
     };

@@ -14,7 +14,7 @@ use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::Signable;
 use vfq_core::round::{Manifest, RoundId, RoundProof};
 use vfq_protocol::proofs::MissingReason;
-use vfq_protocol::rounds::RoundUpdate;
+use vfq_protocol::rounds::{Admission, RoundUpdate};
 use vfq_protocol::row_proofs::RowProofOutcome;
 use vfq_protocol::{Request, RequestError, Response};
 use vfq_registry::virtual_node::START_TIME_MS;
@@ -34,6 +34,7 @@ use crate::world::{Context, SeededBug};
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The longest wait of a request for a checkpoint, and for an owner's report on a row proof.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_MIRROR_AGE: Duration = Duration::from_secs(10);
 const MAX_UNREQUESTED_ROUND_AGE_MS: u64 = 3_000;
 
@@ -76,7 +77,10 @@ struct WaitingRequest {
     request: Request,
     start_time: Duration,
     call_id: Option<u64>,
+    /// When the leader last answered, and the deadline that it named.
+    answer_time: Duration,
     repeat_time: Duration,
+    deadline: Duration,
 }
 
 impl Coordinator {
@@ -195,13 +199,28 @@ impl Coordinator {
                 }
             }
             result => {
-                let error = self.registry.handle_result((node, id), result.map(drop), context);
+                let now = context.get_time();
+                let admission =
+                    if let Ok(Response::Admission(it)) = result { Some(it) } else { None };
+                let mut error = self.registry.handle_result((node, id), result.map(drop), context);
                 if std::mem::take(&mut self.registry.has_new_leader) {
                     self.machine.handle_leader_change();
+                    self.waiting_requests.values_mut().for_each(|it| it.repeat_time = now);
                 }
-                let mut requests = self.waiting_requests.iter();
-                let key = requests.find(|(_, it)| it.call_id == Some(id)).map(|(&key, _)| key);
-                if let Some((key, error)) = key.zip(error) {
+                let mut requests = self.waiting_requests.iter_mut();
+                let Some((&key, waiting)) = requests.find(|(_, it)| it.call_id == Some(id)) else {
+                    return;
+                };
+                (waiting.answer_time, waiting.repeat_time) = (now, now + RESUBMIT_INTERVAL);
+                match admission {
+                    Some(Admission::Queued(timeout)) if !timeout.is_zero() => {
+                        waiting.repeat_time = now + timeout;
+                        waiting.deadline = waiting.deadline.max(now + timeout + REFUSAL_TIMEOUT);
+                    }
+                    Some(Admission::QueueFull) => error = Some(Admission::build_full_queue_error()),
+                    _ => {}
+                }
+                if let Some(error) = error {
                     self.waiting_requests.remove(&key);
                     self.send_result(key, Err(error), context);
                 }
@@ -344,8 +363,14 @@ impl Coordinator {
                 );
             }
             request => {
-                let waiting =
-                    WaitingRequest { request, start_time: now, call_id: None, repeat_time: now };
+                let waiting = WaitingRequest {
+                    request,
+                    start_time: now,
+                    call_id: None,
+                    answer_time: now,
+                    repeat_time: now,
+                    deadline: now + REQUEST_TIMEOUT,
+                };
                 self.waiting_requests.insert(key, waiting);
             }
         }
@@ -359,6 +384,7 @@ impl Coordinator {
     ) -> Option<Result<Response, RequestError>> {
         let (now, time, analyst) =
             (context.get_time(), self.read_clock(context), MemberId(client as u32));
+        let is_feed_silent = now >= self.tracker.checkpoint_time + RESUBMIT_INTERVAL;
         match &waiting.request {
             Request::JoinRound { request, known_size } => {
                 let digest = request.body.compute_digest(self.mirror.state.network());
@@ -367,12 +393,12 @@ impl Coordinator {
                 {
                     return Some(self.build_round_update(id, *known_size));
                 }
-                if waiting.repeat_time <= now
+                if (waiting.repeat_time <= now
+                    || is_feed_silent && now >= waiting.answer_time + RESUBMIT_INTERVAL)
                     && waiting.call_id.is_none_or(|id| !self.registry.is_pending(id))
                 {
                     waiting.call_id =
                         Some(self.registry.start_call(Request::QueueScans(request.clone()), now));
-                    waiting.repeat_time = now + RESUBMIT_INTERVAL;
                 }
             }
             Request::RetryOwners(retry)
@@ -387,11 +413,12 @@ impl Coordinator {
             }
             _ => {}
         }
-        if now >= waiting.start_time + RESUBMIT_INTERVAL {
+        let is_join = matches!(waiting.request, Request::JoinRound { .. });
+        if now >= waiting.start_time + RESUBMIT_INTERVAL && (is_feed_silent || !is_join) {
             self.registry.report_lag();
         }
         let build_error = || Err(RequestError::Unavailable("no new checkpoint".into()));
-        (now >= waiting.start_time + REQUEST_TIMEOUT).then(build_error)
+        (now >= waiting.deadline).then(build_error)
     }
 
     fn build_round_update(&self, id: RoundId, known_size: u64) -> Result<Response, RequestError> {

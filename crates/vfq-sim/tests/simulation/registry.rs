@@ -87,7 +87,7 @@ impl RegistryNode {
                     request => {
                         let result =
                             self.node.handle_request(now, fixture.coordinator_keys[index], request);
-                        context.send_result(peer, id, result.map(|()| Response::Done));
+                        context.send_result(peer, id, result);
                     }
                 }
             }

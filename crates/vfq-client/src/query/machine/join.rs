@@ -12,6 +12,9 @@ use crate::QueryError;
 
 /// A refusal carries no proof, so it counts once one in this many coordinators, and two, report it.
 const REFUSAL_DIVISOR: usize = 8;
+/// Coordinators also refuse requests without asking the leader, which may have admitted another copy.
+/// So refusals do not count while a coordinator that has had the request for less than this is pending.
+const PENDING_COPY_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most bytes of scans that two coordinators get at once.
 const MAX_BACKUP_BYTES: usize = 16 << 10;
 /// The most coordinators whose errors a message lists.
@@ -33,6 +36,7 @@ struct Candidate {
     key: PublicKey,
     address: String,
     is_pending: bool,
+    request_time: Instant,
     /// Its last error, and when it may be asked again.
     error: Option<(QueryError, Instant)>,
 }
@@ -50,6 +54,7 @@ impl Join {
             key,
             address,
             is_pending: false,
+            request_time: now,
             error: None,
         });
         let timeout = timeout + 2 * upload_time;
@@ -102,7 +107,7 @@ impl Join {
         now: Instant,
         timer: &mut NextTimer,
     ) -> Result<Option<PublicKey>, QueryError> {
-        if let Some(error) = self.take_confirmed_refusal() {
+        if let Some(error) = self.take_confirmed_refusal(now, timer) {
             return Err(error);
         } else if !timer.wait_until(now, self.deadline, Timer::JoinTimeout) {
             return Err(self.describe_timeout());
@@ -117,13 +122,17 @@ impl Join {
         self.hedge_time = now + self.hedge_delay * (1 << pending_count.min(3));
         let mut candidate = self.coordinators.remove(index).expect("the index is in range");
         let key = candidate.key;
-        candidate.is_pending = true;
+        (candidate.is_pending, candidate.request_time) = (true, now);
         self.coordinators.push_back(candidate);
         Ok(Some(key))
     }
 
     /// A denial needs every coordinator. Overload needs a quorum, or all that can reply.
-    fn take_confirmed_refusal(&mut self) -> Option<QueryError> {
+    fn take_confirmed_refusal(
+        &mut self,
+        now: Instant,
+        timer: &mut NextTimer,
+    ) -> Option<QueryError> {
         let errors = self.coordinators.iter().filter_map(|other| Some(&other.error.as_ref()?.0));
         let is_overload = |error: &QueryError| matches!(error, QueryError::Overloaded(_));
         let is_denial = |error: &&QueryError| matches!(error, QueryError::Denied(_));
@@ -132,6 +141,15 @@ impl Join {
         let is_overloaded = overload_count >= count.div_ceil(REFUSAL_DIVISOR).max(2)
             || overload_count > 0 && errors.clone().count() == count;
         if !is_overloaded && errors.filter(is_denial).count() < count {
+            return None;
+        }
+        let may_be_admitted = |other: &Candidate| {
+            let end = (other.request_time + PENDING_COPY_TIMEOUT).min(self.deadline);
+            other.is_pending
+                && other.error.is_none()
+                && timer.wait_until(now, end, Timer::JoinTimeout)
+        };
+        if self.coordinators.iter().any(may_be_admitted) {
             return None;
         }
         let mut errors = self.coordinators.drain(..).filter_map(|other| Some(other.error?.0));
@@ -150,5 +168,28 @@ impl Join {
             message += &format!("; coordinator {address}: {reason}");
         }
         QueryError::Unavailable(message)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refusals_of_later_copies_do_not_abandon_a_request_that_may_be_admitted() {
+        let (start, timeout) = (Instant::now(), Duration::from_secs(10));
+        let coordinators = (0..4).map(|index| (PublicKey([index; 32]), String::new()));
+        let mut join = Join::new(start, coordinators, 0, timeout);
+        let mut now = start;
+        loop {
+            let mut timer = NextTimer::default();
+            match join.poll_coordinator(now, &mut timer) {
+                Ok(Some(PublicKey([0, ..]))) => {}
+                Ok(Some(key)) => join.record_error(now, &key, QueryError::Overloaded("".into())),
+                Ok(None) => now = timer.0.unwrap().0,
+                Err(error) => break assert!(matches!(error, QueryError::Overloaded(_))),
+            }
+        }
+        assert_eq!(now - start, PENDING_COPY_TIMEOUT);
     }
 }

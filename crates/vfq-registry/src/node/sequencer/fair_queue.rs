@@ -7,6 +7,13 @@ use vfq_core::ids::MemberId;
 /// The virtual finish time, and the number of earlier arrivals.
 type ItemKey = (u64, u64);
 
+/// Some items that precede a new one.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Wait {
+    pub item_count: usize,
+    pub cost_us: u64,
+}
+
 pub(super) struct FairQueue<T> {
     /// The analyst, the cost and the item.
     items: BTreeMap<ItemKey, (MemberId, u64, T)>,
@@ -33,17 +40,25 @@ impl<T> FairQueue<T> {
         self.items.is_empty()
     }
 
+    pub fn count_analysts(&self) -> usize {
+        self.finish_times.len()
+    }
+
     pub fn sum_costs(&self) -> u64 {
         self.items.values().map(|&(_, cost, _)| cost).sum()
     }
 
-    /// Returns the costs that a new item of `analyst` would wait for: its own earlier items, and of
-    /// each other analyst as much as those and `cost`.
-    pub fn compute_waits(&self, analyst: MemberId, cost: u64) -> (u64, u64) {
+    /// Returns what a new item of `analyst` would wait for: its own earlier items, and of each other
+    /// analyst as much as those and `cost`.
+    pub fn compute_waits(&self, analyst: MemberId, cost: u64) -> [Wait; 2] {
         let earlier_items = self.items.range(..=(self.get_start_time(analyst) + cost, u64::MAX));
-        earlier_items.fold((0, 0), |(own, others), (_, (asker, cost, _))| {
-            if *asker == analyst { (own + cost, others) } else { (own, others + cost) }
-        })
+        let mut waits = [Wait::default(); 2];
+        for (_, (asker, cost, _)) in earlier_items {
+            let wait = &mut waits[usize::from(*asker != analyst)];
+            wait.item_count += 1;
+            wait.cost_us += cost;
+        }
+        waits
     }
 
     pub fn push(&mut self, analyst: MemberId, cost: u64, item: T) {

@@ -26,7 +26,7 @@ use vfq_core::keys::{PublicKey, Signed};
 use vfq_core::round::{Lane, LaneId, ResultBlocks, RoundId};
 use vfq_core::sync::{Nonce, Receipt};
 use vfq_protocol::RequestError;
-use vfq_protocol::rounds::RoundProposal;
+use vfq_protocol::rounds::{Admission, RoundProposal};
 use vfq_replica::{Applied, Rejection, Replica};
 
 use self::entry_queue::EntryQueue;
@@ -137,7 +137,10 @@ impl Sequencer {
         deadlines.into_iter().flatten().filter(|&deadline| deadline > self.now).min()
     }
 
-    pub fn add_request(&mut self, request: AuthenticatedRequest) -> Result<(), RequestError> {
+    pub fn add_request(
+        &mut self,
+        request: AuthenticatedRequest,
+    ) -> Result<Admission, RequestError> {
         self.rounds.add_request(request, self.now)
     }
 

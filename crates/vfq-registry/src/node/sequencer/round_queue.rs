@@ -14,11 +14,13 @@ use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{Lane, LaneId, ROUND_REQUEST_LIFETIME_MS, Round, RoundId};
 use vfq_core::state::RegistryState;
 use vfq_protocol::RequestError;
+use vfq_protocol::rounds::{Admission, MAX_QUEUE_TIMEOUT};
 
 use super::fair_queue::FairQueue;
 use super::round_builder::RoundBuilder;
 use super::round_duration::MAX_ROUND_DURATION;
 use super::window::{Window, WindowLimits};
+use crate::node::TICK_INTERVAL;
 use crate::rounds::AuthenticatedRequest;
 
 /// The limits of each lane, in microseconds of an average owner's processor and link.
@@ -29,7 +31,8 @@ static LANE_LIMITS: [LaneLimits; Lane::ALL.len()] = [
             max_size_us: 128_000.0,
             queueing_time: Duration::from_millis(200),
         },
-        burst_capacity_us: 120_000,
+        burst_capacity_us: 500_000,
+        max_request_cost_us: 3_750,
     },
     LaneLimits {
         window: WindowLimits {
@@ -38,6 +41,7 @@ static LANE_LIMITS: [LaneLimits; Lane::ALL.len()] = [
             queueing_time: Duration::from_millis(500),
         },
         burst_capacity_us: 2_000_000,
+        max_request_cost_us: 62_500,
     },
 ];
 /// Each lane may take this fraction of an asked owner's time.
@@ -50,17 +54,22 @@ const ANALYST_SHARE_DIVISOR: u64 = 4;
 const CONTENTION_TIMEOUT: Duration = Duration::from_secs(2);
 /// The interval at which a queue is judged to hold either a burst or excess load.
 const OVERLOAD_INTERVAL: Duration = Duration::from_millis(500);
-/// One request counts as at most this fraction of a queue's capacity.
-const MAX_REQUEST_SHARE_DIVISOR: u64 = 32;
+/// A queue holds excess load once this many analysts, not counting one, have had a backlog for an
+/// interval, summed over consecutive intervals. So two batches may share a lane for 2 s.
+const OVERLOAD_BACKLOG_COUNT: usize = 4;
+/// The most waiting requests of one analyst in a lane. A session has a quarter of that.
+const MAX_ANALYST_REQUESTS: usize = 256;
+/// The most requests of others that one waits for, however cheap: 2.5 s of an election at peak load.
+const MAX_EARLIER_REQUESTS: usize = 768;
 /// Costs are capped estimates, so a request that has waited this long behind others is refused too.
 const SHARED_WAIT_TIMEOUT: Duration = Duration::from_secs(4);
-/// Any other request is refused just before its client stops waiting.
-const WAIT_TIMEOUT: Duration = Duration::from_millis(9_500);
 
 struct LaneLimits {
     window: WindowLimits,
-    /// The most that a request waits for. It exceeds what accumulates during an election.
+    /// The most of others' costs that a request waits for. It exceeds what an election accumulates.
     burst_capacity_us: u64,
+    /// The most that one request counts as in the queue.
+    max_request_cost_us: u64,
 }
 
 pub(super) struct RoundQueue {
@@ -69,9 +78,9 @@ pub(super) struct RoundQueue {
     round_start: Option<Duration>,
     round_count: usize,
     interval_end: Duration,
-    /// The admitted requests that have not expired, each with the reply to a coordinator that
-    /// repeats it. That adds no load.
-    known_requests: BTreeMap<Hash, Result<(), RequestError>>,
+    /// The admitted requests that have not expired, each with the time by which it leaves its queue,
+    /// or `None` if it has timed out there. A repeat adds no load.
+    known_requests: BTreeMap<Hash, Option<Duration>>,
     request_expiries: VecDeque<(Duration, Hash)>,
 }
 
@@ -91,6 +100,10 @@ struct LaneQueue {
     is_refusing: bool,
     /// The least length of `requests` in the previous interval and in this one.
     min_lengths: [usize; 2],
+    /// The least number of analysts in `requests` in this interval.
+    min_analyst_count: usize,
+    /// The sum that is compared with [`OVERLOAD_BACKLOG_COUNT`].
+    backlog_count: usize,
     has_refused_in_interval: bool,
     /// The time at which the budget covers every earlier request.
     budget_time: Duration,
@@ -107,6 +120,8 @@ impl Default for RoundQueue {
             is_overloaded: false,
             is_refusing: false,
             min_lengths: [0; 2],
+            min_analyst_count: 0,
+            backlog_count: 0,
             has_refused_in_interval: false,
             budget_time: Duration::ZERO,
             latest_analyst: None,
@@ -133,16 +148,10 @@ impl RoundQueue {
         for lane in &mut self.lanes {
             lane.window.tick(now);
             for (request, _) in lane.requests.remove_items(|&(_, deadline)| deadline <= now) {
-                let reason = "the owners are too far behind with earlier rounds";
-                let refusal = Err(RequestError::Overloaded(reason.into()));
-                self.known_requests.insert(request.asker.request, refusal);
+                self.known_requests.insert(request.asker.request, None);
             }
             if is_interval_over {
-                // The backlog of a burst or of an election shrinks, and that of excess load grows.
-                let [previous, latest] = lane.min_lengths;
-                lane.is_refusing = std::mem::take(&mut lane.has_refused_in_interval);
-                lane.is_overloaded = lane.is_refusing || (previous > 0 && latest >= previous);
-                lane.min_lengths = [latest, lane.requests.len()];
+                lane.finish_interval();
             }
         }
         while let Some((_, digest)) = self.request_expiries.pop_front_if(|(time, _)| *time <= now) {
@@ -156,25 +165,32 @@ impl RoundQueue {
         request: AuthenticatedRequest,
         now: Duration,
         charge_request: impl FnOnce(&AuthenticatedRequest) -> Result<(), RequestError>,
-    ) -> Result<(), RequestError> {
+    ) -> Result<Admission, RequestError> {
         let (analyst, digest) = (request.asker.analyst, request.asker.request);
-        if let Some(reply) = self.known_requests.get(&digest) {
-            return reply.clone();
+        if let Some(deadline) = self.known_requests.get(&digest) {
+            let reason = "the owners are too far behind with earlier rounds";
+            let deadline = deadline.ok_or_else(|| RequestError::Overloaded(reason.into()))?;
+            return Ok(Admission::Queued(deadline.saturating_sub(now)));
         }
         if self.lanes.iter().all(|lane| lane.requests.is_empty() && lane.window.is_empty()) {
             self.round_start = None;
         }
         let index = request.scans.iter().map(|scan| scan.lane.index()).max().unwrap_or(0);
         let (lane, limits) = (&mut self.lanes[index], &LANE_LIMITS[index]);
-        let cost_us =
-            request.sum_mean_costs().min(limits.burst_capacity_us / MAX_REQUEST_SHARE_DIVISOR);
+        let cost_us = request.sum_mean_costs().min(limits.max_request_cost_us);
         // An analyst's own batch delays nobody else, so it may wait until others are refused too.
-        let (own_wait_us, other_wait_us) = lane.requests.compute_waits(analyst, cost_us);
-        if own_wait_us + other_wait_us >= limits.burst_capacity_us
-            || (lane.is_overloaded && other_wait_us >= lane.window.get_size_us() / 2)
-            || (lane.is_refusing && own_wait_us >= lane.window.get_size_us())
+        let [own, others] = lane.requests.compute_waits(analyst, cost_us);
+        if others.cost_us >= limits.burst_capacity_us
+            || (lane.is_overloaded && others.cost_us >= lane.window.get_size_us() / 2)
+            || (lane.is_refusing && own.cost_us >= lane.window.get_size_us())
+            || others.item_count >= MAX_EARLIER_REQUESTS
+            || own.item_count >= MAX_ANALYST_REQUESTS
         {
-            lane.has_refused_in_interval |= other_wait_us > own_wait_us;
+            lane.has_refused_in_interval |= others.cost_us > own.cost_us;
+            // Coordinators then refuse every request, so the cause must not be this one's kind.
+            if index == Lane::Fast.index() && own.item_count == 0 {
+                return Ok(Admission::QueueFull);
+            }
             let reason = "the analyst's share of the next rounds is full";
             return Err(RequestError::Overloaded(reason.into()));
         }
@@ -182,10 +198,12 @@ impl RoundQueue {
         if lane.latest_analyst.replace(analyst).is_some_and(|other| other != analyst) {
             lane.contention_end = now + CONTENTION_TIMEOUT;
         }
-        let timeout = if other_wait_us > 0 { SHARED_WAIT_TIMEOUT } else { WAIT_TIMEOUT };
-        lane.requests.push(analyst, cost_us, (request, now + timeout));
-        self.record_request(digest, now);
-        Ok(())
+        let timeout =
+            if others.cost_us > own.cost_us { SHARED_WAIT_TIMEOUT } else { MAX_QUEUE_TIMEOUT };
+        // The next tick removes it.
+        lane.requests.push(analyst, cost_us, (request, now + timeout - TICK_INTERVAL));
+        self.record_request(digest, now, timeout);
+        Ok(Admission::Queued(timeout))
     }
 
     /// Keeps the requests with `digests`, which earlier leaders have logged, out of later rounds.
@@ -193,7 +211,7 @@ impl RoundQueue {
         for lane in &mut self.lanes {
             lane.requests.remove_items(|(request, _)| digests.contains(&request.asker.request));
         }
-        digests.into_iter().for_each(|digest| self.record_request(digest, now));
+        digests.into_iter().for_each(|digest| self.record_request(digest, now, Duration::ZERO));
     }
 
     /// Returns the earliest time at which a round can close, if any request waits.
@@ -252,14 +270,28 @@ impl RoundQueue {
         self.lanes[lane.lane.index()].window.record_entry(lane.round, logged_count, now);
     }
 
-    fn record_request(&mut self, digest: Hash, now: Duration) {
-        self.known_requests.insert(digest, Ok(()));
+    fn record_request(&mut self, digest: Hash, now: Duration, timeout: Duration) {
+        self.known_requests.insert(digest, Some(now + timeout));
         let expiry_time = now + Duration::from_millis(ROUND_REQUEST_LIFETIME_MS);
         self.request_expiries.push_back((expiry_time, digest));
     }
 }
 
 impl LaneQueue {
+    /// Judges the queue. The backlog of a burst or of an election shrinks, and that of excess load
+    /// grows. That of one analyst is never a reason to refuse another.
+    fn finish_interval(&mut self) {
+        let ([previous, latest], other_count) =
+            (self.min_lengths, self.min_analyst_count.saturating_sub(1));
+        let is_growing = self.backlog_count > 0 && latest >= previous;
+        self.backlog_count = if other_count == 0 { 0 } else { self.backlog_count + other_count };
+        self.is_refusing = std::mem::take(&mut self.has_refused_in_interval);
+        self.is_overloaded =
+            self.is_refusing || (is_growing && self.backlog_count >= OVERLOAD_BACKLOG_COUNT);
+        self.min_lengths = [latest, self.requests.len()];
+        self.min_analyst_count = self.requests.count_analysts();
+    }
+
     fn get_round_capacity(&self, now: Duration) -> Option<u64> {
         let is_ready = !self.requests.is_empty() && self.budget_time <= now;
         is_ready.then(|| self.window.get_round_capacity(self.requests.sum_costs(), now))?
@@ -298,5 +330,6 @@ impl LaneQueue {
             keys.into_iter().for_each(|key| self.requests.serve_item(key));
         }
         self.min_lengths[1] = self.min_lengths[1].min(self.requests.len());
+        self.min_analyst_count = self.min_analyst_count.min(self.requests.count_analysts());
     }
 }

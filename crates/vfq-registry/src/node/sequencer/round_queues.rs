@@ -7,6 +7,7 @@ use vfq_core::hash::Hash;
 use vfq_core::round::LaneId;
 use vfq_core::state::RegistryState;
 use vfq_protocol::RequestError;
+use vfq_protocol::rounds::Admission;
 
 use super::certificate_budget::CertificateBudget;
 use super::round_queue::{ClosedRound, RoundQueue};
@@ -26,7 +27,7 @@ impl RoundQueues {
         &mut self,
         request: AuthenticatedRequest,
         now: Duration,
-    ) -> Result<(), RequestError> {
+    ) -> Result<Admission, RequestError> {
         self.0[usize::from(request.pin.is_some())]
             .add_request(request, now, |request| self.1.charge_request(request))
     }

@@ -9,7 +9,8 @@ use vfq_core::hash::hash_value;
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{Asker, Lane, LaneId, Round, RoundId};
-use vfq_protocol::rounds::MAX_LANE_SCANS;
+use vfq_protocol::RequestError;
+use vfq_protocol::rounds::{Admission, MAX_LANE_SCANS};
 use vfq_replica::Replica;
 use vfq_replica::testing::TestRegistry;
 
@@ -77,8 +78,12 @@ impl Leader {
         }
     }
 
+    fn submit_request(&mut self, request: AuthenticatedRequest) -> Result<Admission, RequestError> {
+        self.queue.add_request(request, self.get_time(), |_| Ok(()))
+    }
+
     fn admit_request(&mut self, request: AuthenticatedRequest) -> bool {
-        self.queue.add_request(request, self.get_time(), |_| Ok(())).is_ok()
+        matches!(self.submit_request(request), Ok(Admission::Queued(_)))
     }
 
     fn take_round(&mut self) -> Option<(RoundId, Round)> {
@@ -329,6 +334,62 @@ fn an_analyst_that_floods_is_refused_and_hardly_delays_the_others() {
     let totals = Owners::new(1_000).run_load(|now_ms| [vec![0; 10], others(now_ms)].concat());
     assert!(totals.refused_counts.keys().eq(&[0]), "{:?}", totals.refused_counts);
     assert!(totals.max_latency_ms <= 200 && totals.answered_count >= 5_000, "{totals:?}");
+}
+
+/// The owners pause for 600 ms, which causes no refusal without the flood either.
+#[test]
+fn flood_of_one_analyst_does_not_turn_a_pause_into_refusals_of_others() {
+    let (owners, others) =
+        (Owners { pause_ms: 12_000..12_600, ..Owners::new(500) }, spread_over_analysts(300));
+    let totals = owners.run_load(|now_ms| [vec![0; 2], others(now_ms)].concat());
+    assert!(totals.refused_counts.keys().eq(&[0]), "{:?}", totals.refused_counts);
+}
+
+/// Each session has 64 requests in rounds, and owners answer 100 of them a second.
+#[test]
+fn batches_of_one_or_two_analysts_are_not_refused() {
+    for (analyst_count, batch_size) in [(1, 600), (2, 100)] {
+        let (mut leader, mut unanswered) =
+            (Leader::new(), VecDeque::<(u64, RoundId, Round)>::new());
+        let mut counts = vec![(0, 0); analyst_count];
+        while counts.iter().any(|&(_, answered_count)| answered_count < batch_size) {
+            for (analyst, (sent_count, answered_count)) in (0..).zip(&mut counts) {
+                while *sent_count < batch_size.min(*answered_count + 64) {
+                    let scan = u64::from(analyst) << 32 | *sent_count;
+                    let result =
+                        leader.submit_request(build_request(analyst, scan, Lane::Fast, 2_000));
+                    assert!(matches!(result, Ok(Admission::Queued(_))), "{result:?} at {scan:x}");
+                    *sent_count += 1;
+                }
+            }
+            if let Some((id, round)) = leader.take_round() {
+                let start_ms = unanswered.back().map_or(leader.now_ms, |it| it.0);
+                unanswered.push_back((start_ms + 10 * round.lanes[0].len() as u64, id, round));
+            }
+            leader.advance_time(1);
+            if let Some((_, id, round)) = unanswered.pop_front_if(|it| it.0 <= leader.now_ms) {
+                leader.answer_lane(id, Lane::Fast, OWNER_COUNT as usize);
+                list_askers(&round).for_each(|asker| counts[asker.analyst.0 as usize].1 += 1);
+            }
+            assert!(leader.now_ms < 20_000, "{counts:?}");
+        }
+    }
+}
+
+#[test]
+fn request_that_no_round_lists_is_refused_at_the_deadline_that_its_admission_names() {
+    let mut leader = Leader::new();
+    for (analyst, delay_ms) in [(0, 0), (1, 17)] {
+        leader.advance_time(delay_ms);
+        assert!(leader.admit_request(build_request(9, analyst, Lane::Fast, COST_US)));
+        let build = || build_request(9 * analyst as u32, 100, Lane::Fast, COST_US);
+        let Ok(Admission::Queued(timeout)) = leader.submit_request(build()) else { panic!() };
+        leader.advance_time(1_000);
+        let remaining_time = timeout - Duration::from_secs(1);
+        assert_eq!(leader.submit_request(build()), Ok(Admission::Queued(remaining_time)));
+        leader.advance_time(remaining_time.as_millis() as u64);
+        assert!(matches!(leader.submit_request(build()), Err(RequestError::Overloaded(_))));
+    }
 }
 
 #[test]

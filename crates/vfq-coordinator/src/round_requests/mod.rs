@@ -1,82 +1,28 @@
 //! Analysts' requests about rounds, apart from subscriptions.
 
+mod join;
+mod listed_requests;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::time::{sleep, timeout};
 use vfq_core::ids::MemberId;
-use vfq_core::keys::{Signable, Signed};
-use vfq_core::round::{RoundId, RoundRequest};
+use vfq_core::round::RoundId;
+use vfq_protocol::RequestError;
 use vfq_protocol::rounds::{OpeningsRequest, OwnerOpening, RetryRequest};
-use vfq_protocol::{Request, RequestError, Response};
 
+pub use self::listed_requests::ListedRequests;
 use crate::admission::Account;
 use crate::backend::Backend;
 use crate::driver::OpenRound;
-use crate::lanes::timing::RESUBMIT_INTERVAL;
 use crate::limits::{LEAVES_PER_REQUEST, SWEEP_INTERVAL};
-use crate::submission_window::Purpose;
 
 /// The wait for a round that a client has seen, after which the mirror tries another node.
 const LAG_TIMEOUT: Duration = Duration::from_millis(100);
 
 impl Backend {
-    /// Submits `request` until a round lists it, or the leader refuses it.
-    pub async fn join_round(
-        &self,
-        request: Signed<RoundRequest>,
-    ) -> Result<Arc<OpenRound>, RequestError> {
-        let digest =
-            request.body.compute_digest(self.mirror.wait_for_size(0).await.state.network());
-        let submission = async {
-            let mut purpose = Purpose::First;
-            loop {
-                match self.queue_scans(request.clone(), purpose).await {
-                    Ok(_) => purpose = Purpose::Repeat,
-                    Err(RequestError::Unavailable(_)) => purpose = Purpose::First,
-                    Err(error) => return error,
-                }
-                sleep(RESUBMIT_INTERVAL).await;
-            }
-        };
-        // The followed node may be a silent leader, in which case the submission does not return.
-        let lag_reports = async {
-            loop {
-                sleep(RESUBMIT_INTERVAL).await;
-                self.mirror.report_lag();
-            }
-        };
-        // Another coordinator may have submitted the request, so earlier rounds count too.
-        let mut first_unseen = RoundId(0);
-        let round = self.wait_for_round(|rounds| {
-            let mut unseen = rounds.range(first_unseen..).map(|(_, round)| round);
-            first_unseen = rounds.last_key_value().map_or(first_unseen, |(id, _)| *id);
-            unseen.find(|round| {
-                let mut askers = round.content.lanes.iter().flatten().flat_map(|scan| &scan.askers);
-                askers.any(|asker| asker.request == digest)
-            })
-        });
-        tokio::select! {
-            biased;
-            round = round => Ok(round),
-            error = submission => Err(error),
-            never = lag_reports => never,
-        }
-    }
-
-    /// Sends `request` to the leader, within the coordinator's window.
-    pub async fn queue_scans(
-        &self,
-        request: Signed<RoundRequest>,
-        purpose: Purpose,
-    ) -> Result<Response, RequestError> {
-        let latest = self.mirror.get_latest();
-        let count = latest.map_or(1, |sealed| sealed.state.catalog().coordinators().count());
-        let call = self.registry.call(Request::QueueScans(request));
-        self.submissions.run_call(count, purpose, call).await
-    }
-
     /// Returns the first open round from `first` on that has a checkpoint.
     pub async fn wait_for_round_from(&self, first: RoundId) -> Arc<OpenRound> {
         self.wait_for_round(|rounds| {
