@@ -15,11 +15,14 @@ use super::jobs::{
     Job, Projection, Steps, find_support, merge_steps, sum_functions, visit_projections,
 };
 use super::joint_pass::{Pair, add_vectors};
-use super::kernel::{Kernel, Selection};
+use super::kernel::{Kernel, PointTargets, Selection};
 use crate::plan::{CONSTANT, Term};
 
 /// The fewest jobs that repay merging the rows that they cannot tell apart.
 const MIN_MERGED_JOB_COUNT: usize = 4;
+
+/// Multiplying the sums of a grouping's runs must spare this many multiplications of rows for each.
+const ROWS_PER_PRODUCT: usize = 4;
 
 /// The memory of a task for each point: its three sums, and a step.
 const POINT_BYTES: usize = 200;
@@ -65,7 +68,10 @@ impl Digit {
         let mut matrix = vec![ZERO; size * size];
         reader.visit_batches(true, |reader, batch| {
             let is_sorted = reader.date_dimension == Some(dimension) && shift == 0;
-            let mut add_jobs = |projection: &Projection, jobs: &[Job], is_merged: bool| {
+            let mut add_jobs = |projection: &Projection,
+                                jobs: &[Job],
+                                is_merged: bool,
+                                replaced: Option<(usize, Steps)>| {
                 let points = Vec::from_iter(
                     projection.batch.pieces[dimension].iter().map(|piece| piece >> shift),
                 );
@@ -82,9 +88,24 @@ impl Digit {
                         let window = is_sorted.then_some((dimension, blocks));
                         let measure = if is_merged { 0 } else { job[0].measure };
                         let term = &Term { measure, ..job[0].clone() };
-                        let selection =
-                            Selection { window, ..Selection::new(term, others.clone()) };
-                        kernel.add_rows(projection, &points, &selection);
+                        let run_count = projection.count_runs(plan, term).filter(|_| is_merged);
+                        let targets = run_count.and_then(|run_count| {
+                            let targets = merge_blocks(&steps, point_count, size);
+                            let product_count = run_count * targets.distinct.len();
+                            (product_count * ROWS_PER_PRODUCT < projection.count_rows(plan, term))
+                                .then_some(targets)
+                        });
+                        if let Some(targets) = targets {
+                            kernel.add_runs(projection, &points, term, &targets);
+                        } else {
+                            let (replaced, selection) =
+                                (replaced.clone(), Selection::new(term, others.clone()));
+                            kernel.add_rows(
+                                projection,
+                                &points,
+                                &Selection { window, replaced, ..selection },
+                            );
+                        }
                         add_blocks(&mut kernel, point_count, measure, &steps, &mut matrix);
                     }
                     matrix
@@ -105,10 +126,20 @@ impl Digit {
                 reader.limits.check_cancellation()?;
                 let batch = &batch.merge_rows(plan, (indexed, measure), (dimension, shift));
                 let offsets = &batch.list_offsets(indexed, plan.dimensions[indexed].piece_count);
-                add_jobs(&Projection { batch, index: Some((indexed, offsets)) }, jobs, true);
+                let projection = &Projection { batch, index: Some((indexed, offsets)) };
+                // The jobs that do not read `dimension` add up to one function of `indexed`.
+                let (constant_jobs, jobs): (Vec<Job>, Vec<Job>) = (jobs.iter())
+                    .partition(|job| job.iter().all(|term| term.functions[dimension] == CONSTANT));
+                add_jobs(projection, &jobs, true, None);
+                if let terms @ [first, ..] = &constant_jobs.concat()[..] {
+                    let steps = sum_functions(plan, terms, indexed, ONE);
+                    let mut term = Term { weight: ONE, ..first.clone() };
+                    term.functions[indexed] = CONSTANT;
+                    add_jobs(projection, &[&[term]], true, Some((indexed, steps)));
+                }
             }
             visit_projections(reader, batch, &other_jobs, others.clone(), |projection, jobs| {
-                add_jobs(projection, jobs, false)
+                add_jobs(projection, jobs, false, None)
             })
         })?;
         let create_step =
@@ -135,6 +166,29 @@ fn group_jobs<'a>(jobs: &[Job<'a>], dimensions: &Range<usize>) -> (JobGroups<'a>
     let small_groups = groups.extract_if(.., |_, jobs| jobs.len() < MIN_MERGED_JOB_COUNT);
     others.extend(small_groups.flat_map(|(_, jobs)| jobs));
     (groups, others)
+}
+
+/// Maps consecutive blocks without `steps` to the first of them, which [`add_blocks`] treats alike,
+/// and to no point if the function is 0 there.
+fn merge_blocks(mut steps: &[(u32, Scalar)], point_count: usize, size: usize) -> PointTargets {
+    let (mut targets, mut value, mut first_flat_start) = (PointTargets::default(), ZERO, None);
+    for start in (0..point_count).step_by(size) {
+        let block_steps;
+        (block_steps, steps) =
+            steps.split_at(steps.partition_point(|step| (step.0 as usize) < start + size));
+        let target_start = if block_steps.is_empty() {
+            (value != ZERO).then(|| *first_flat_start.get_or_insert(start))
+        } else {
+            first_flat_start = None;
+            Some(start)
+        };
+        for index in 0..size.min(point_count - start) {
+            targets.by_point.push(target_start.map(|target| (target + index) as u32));
+            targets.distinct.extend((target_start == Some(start)).then_some(start + index));
+        }
+        value += block_steps.iter().map(|step| step.1).sum::<Scalar>();
+    }
+    targets
 }
 
 /// Takes the sums of `kernel`, and adds each block's to the rows of `matrix`, times `steps`.

@@ -26,6 +26,13 @@ pub struct Projection<'a> {
 }
 
 impl Projection<'_> {
+    /// Returns the most runs of one group that `term` has in the index, if it groups by that.
+    pub fn count_runs(&self, plan: &Plan, term: &Term) -> Option<usize> {
+        let (dimension, _) = self.index?;
+        let function = &plan.dimensions[dimension].functions[term.functions[dimension] as usize];
+        Some(plan.groupings[function.grouping?].len() + function.ranges.len())
+    }
+
     /// Returns the number of rows that the index leaves for `term`.
     pub fn count_rows(&self, plan: &Plan, term: &Term) -> usize {
         let Some((dimension, offsets)) = self.index else { return self.batch.row_count };

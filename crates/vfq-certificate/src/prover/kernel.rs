@@ -46,6 +46,14 @@ pub struct Selection<'a> {
     pub window: Option<(usize, Range<u32>)>,
 }
 
+/// The points that receive the sums of the others.
+#[derive(Default)]
+pub struct PointTargets {
+    /// For each point, its target, unless its rows do not count.
+    pub by_point: Vec<Option<u32>>,
+    pub distinct: Vec<usize>,
+}
+
 pub struct Kernel<'a> {
     plan: &'a Plan<'a>,
     tables: Vec<PieceTable>,
@@ -267,6 +275,35 @@ impl<'a> Kernel<'a> {
             }
             add_run(start..offsets[offsets.len() - 1]);
         }
+    }
+
+    /// Like [`Self::add_rows`] for weighted rows without a measure, and a `term` that reads only the
+    /// index of `projection`. It multiplies once for each run of one group and each of `targets`.
+    pub fn add_runs(
+        &mut self,
+        projection: &Projection,
+        points: &[u32],
+        term: &Term,
+        targets: &PointTargets,
+    ) {
+        let (dimension, offsets) = projection.index.expect("merged rows have an index");
+        let weights = projection.batch.weights.as_ref().expect("merged rows have weights");
+        let function =
+            &self.plan.dimensions[dimension].functions[term.functions[dimension] as usize];
+        let mut run_sums = vec![WideSum::default(); targets.by_point.len()];
+        visit_runs(self.plan, function, |pieces, group_weight| {
+            let rows = offsets[pieces.start as usize]..offsets[pieces.end as usize];
+            for (&point, weight) in points[rows.clone()].iter().zip(&weights[rows]) {
+                if let Some(target) = targets.by_point[point as usize] {
+                    run_sums[target as usize].add_scalar(weight);
+                }
+            }
+            for &target in &targets.distinct {
+                if let Some(sum) = run_sums[target].take_sum() {
+                    self.sums.weights[target].add_scalar(&(sum * group_weight.unwrap_or(&ONE)));
+                }
+            }
+        });
     }
 
     /// Tabulates the functions of `selection`. Returns the dimensions that filter the rows, those

@@ -10,7 +10,7 @@ use vfq_core::base_schema::{
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
-use vfq_core::row_scan::{Partition, RowGrouping, RowScan};
+use vfq_core::row_scan::{Classes, Partition, RowGrouping, RowScan};
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_core::value_set::ValueSet;
 
@@ -157,6 +157,38 @@ fn scans_of_equal_shape_certify() {
         period.evaluate_scan(&scan, index % 2)
     };
     period.assert_certifies(&Vec::from_iter((1..200).map(evaluate_scan)));
+}
+
+/// Each scan has its own few ranges of codes, whose rows are added up before they are multiplied.
+#[test]
+fn scans_that_group_by_different_ranges_certify() {
+    let mut sampler = Sampler::new(5, build_base_schema());
+    let mut rows = sampler.sample_rows(20_000, 0);
+    let dates = (0..20_000).map(|_| sampler.rng.random_range(0..40_000));
+    rows.columns.extend(build_rows(SERVICE_DATE, dates).columns);
+    let codes = (0..20_000).map(|row| format!("{}{:02}", ['B', 'D'][row % 2], row / 2 % 100));
+    let codes = codes.map(|code| code.as_str().into());
+    let code_type = &sampler.schema[DIAGNOSIS_CODE.index()].value_type;
+    rows.columns.insert(DIAGNOSIS_CODE, vfq_rows::Column::from_values(code_type, codes));
+    let period = Period::new(&sampler.schema, &rows, &[19_000, 20_000], &[9]);
+    let evaluate_scan = |index: i64| {
+        let boundaries = [format!("B{:02}", 2 * index), format!("D{:02}", 99 - 2 * index)];
+        let boundaries = boundaries.iter().map(|text| text.as_str().into()).collect();
+        let classes = Classes { boundaries, classes: vec![0, 1, 2] };
+        let windows = [(index * 300, index * 300 + 9_000), (index * 500 + 20_000, 40_000)];
+        let windows = windows.map(|(start, end)| ValueSet::range(start.into(), Some(end.into())));
+        let dates = if index % 4 == 0 { ValueSet::all() } else { ValueSet::union_all(&windows) };
+        let mut scan = count_rows(Predicate::in_set(SERVICE_DATE, dates));
+        scan.groups =
+            vec![RowGrouping { attribute: DIAGNOSIS_CODE, partition: Partition::Classes(classes) }];
+        scan.measures.extend((index % 3 == 0).then_some(DISPENSE_AMOUNT));
+        period.evaluate_scan(&scan, index as usize % 2)
+    };
+    // These divide the date into several blocks.
+    let days = Vec::from_iter((0..400).map(|day| ValueSet::single((100 * day).into())));
+    let scan = count_rows(Predicate::In(SERVICE_DATE, ValueSet::union_all(&days)));
+    let claims = (0..40).map(evaluate_scan).chain([period.evaluate_scan(&scan, 0)]);
+    period.assert_certifies(&Vec::from_iter(claims));
 }
 
 #[test]
