@@ -10,7 +10,7 @@ use vfq_core::ids::PinId;
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::state::OwnerStatus;
 use vfq_plan::query::Query;
-use vfq_plan::{BoundRowScan, Plan};
+use vfq_plan::{BoundRowScan, Plan, Resolution};
 use vfq_protocol::limits::MAX_PROOF_BYTES;
 use vfq_sql::{Dialect, MAX_ANSWER_BYTES, PlanningError, check_plan};
 use vfq_verify::VerifiedState;
@@ -47,13 +47,23 @@ impl QueryPlan {
     /// plan asks no owner.
     pub fn new(
         sqls: Vec<String>,
-        refined_plans: RefinedPlans,
+        mut refined_plans: RefinedPlans,
         options: QueryOptions,
         state: &VerifiedState,
     ) -> Result<(Self, AnswerVerifier), QueryError> {
         require_current_format(state)?;
         let statements = plan_statements(&sqls, &options, &refined_plans, state)?;
-        let (plan, verifier) = Self::from_statements(statements, options, state)?;
+        let planned = Self::from_statements(statements, options.clone(), state);
+        // The ranges of a ranking enlarge each of its scans, and must not make a request too large.
+        let has_ranges = |_: &String, (_, plan): &mut (Query, Plan)| {
+            matches!(plan.get_resolutions(), Some([Resolution::CodeRanges(_)]))
+        };
+        if matches!(planned, Err(QueryError::SizeLimit(_)))
+            && refined_plans.extract_if(.., has_ranges).count() > 0
+        {
+            return Self::new(sqls, refined_plans, options, state);
+        }
+        let (plan, verifier) = planned?;
         Ok((Self { sqls, refined_plans, ..plan }, verifier))
     }
 

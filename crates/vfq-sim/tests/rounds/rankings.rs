@@ -91,6 +91,39 @@ async fn false_hints_cost_rounds_but_change_no_row() {
     }
 }
 
+/// The target is 10 MB from 4,000 owners.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn most_frequent_codes_do_not_download_every_cell() {
+    let (owner_count, max_bytes_per_owner) = (30, 2_500);
+    let mut settings = ClusterSettings::for_tests(owner_count);
+    (settings.dataset.min_rows, settings.dataset.max_rows) = (60_000, 60_000);
+    let cluster = InProcessCluster::start(settings).await.unwrap();
+    let session = cluster.connect_analyst(0).await.unwrap();
+    let all_codes = ALL_CODES.replace(", SUM(age)", "");
+    let expected = session.query(&all_codes, &skip_row_proofs(1.0)).await.unwrap();
+    let sql = format!("{all_codes} LIMIT 10");
+    let actual = session.query(&sql, &skip_row_proofs(1.0)).await.unwrap();
+    assert_eq!(actual.table().rows, expected.table().rows[..10]);
+    let sizes = [&actual, &expected].map(|it| it.stats.answer_bytes / u64::from(owner_count));
+    assert!(sizes[0] <= max_bytes_per_owner && sizes[1] > 2 * max_bytes_per_owner, "{sizes:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rankings_use_all_cells_if_their_ranges_exceed_a_request() {
+    let (_cluster, session) = start_cluster(0, FalseHints::default()).await;
+    let sqls = Vec::from_iter((0..20).map(|first_day| {
+        let counts = (0..30).map(|age| {
+            format!("COUNT(*) FILTER (WHERE age = {age} AND days_supply > {first_day}), ")
+        });
+        build_ranking().replace("SUM(age)", &format!("{}SUM(age)", String::from_iter(counts)))
+    }));
+    let sqls = Vec::from_iter(sqls.iter().map(String::as_str));
+    let single = session.query(sqls[0], &skip_row_proofs(1.0)).await.unwrap();
+    let group = session.query_group(&sqls, &skip_row_proofs(1.0)).await.unwrap();
+    assert!(has_ranges(&single, 0) && !has_ranges(&group, 0));
+    assert_eq!(single.table(), group.table());
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn ranking_in_a_group_at_a_pin_has_its_rows_in_every_file() {
     let (cluster, session) = start_cluster(3, FalseHints::default()).await;
