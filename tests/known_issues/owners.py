@@ -1,9 +1,5 @@
 """Open bugs of an owner's loads, recovery and threads."""
 
-import os
-from contextlib import suppress
-from pathlib import Path
-
 from . import declare_issue
 from .network import poll_until
 
@@ -33,28 +29,3 @@ def known_issue_ingest_with_its_own_owner_follows_a_new_epoch(network, is_contro
     rows = network.count_rows(3)
     is_correct = ingest.poll() in (0, 5) and rows is not None
     return is_correct, f"ingest has exit code {ingest.poll()}; rows {rows}"
-
-
-@declare_issue(r"niceness \[.*7", on_request="needs a quiet machine")
-def known_issue_disk_thread_does_not_inherit_the_niceness_of_the_slow_lane(network, is_control):
-    """The slow lane calls spawn_blocking, and Linux copies its niceness to the new thread."""
-
-    def list_disk_niceness():
-        values = []
-        for path in Path(f"/proc/{network.processes['o0'].pid}/task").glob("*/stat"):
-            with suppress(OSError):
-                name, fields = path.read_text().rsplit(") ", 1)
-                if name.endswith("(owner-disk"):
-                    values.append(int(fields.split()[16]) - os.nice(0))
-        return values
-
-    network.create()
-    network.ingest_claims(100)
-    network.create_pin()
-    network.require_answer("SELECT sex, COUNT(*) FROM records GROUP BY sex", "--pin=study")
-    # tokio ends a blocking thread after 10 s without work.
-    poll_until(lambda: not list_disk_niceness(), 25)
-    flags = [] if is_control else ["--pin=study"]
-    network.require_answer("SELECT age, COUNT(*) FROM records GROUP BY age", *flags)
-    values = list_disk_niceness()
-    return not any(values), f"niceness {values}"

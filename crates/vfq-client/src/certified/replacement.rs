@@ -3,9 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 use vfq_core::ids::OwnerId;
-use vfq_protocol::row_proofs::Priority;
 use vfq_verify::VerifiedState;
 use vfq_verify::answer::logged::LoggedAnswer;
 use vfq_verify::answer::{AcceptedStatement, MissingProofs, PROVE_ALL};
@@ -13,11 +12,8 @@ use vfq_verify::row_proof::VerifiedRowProof;
 
 use super::{FinalizationError, convert_error, parse_query};
 use crate::blocking::run_blocking;
-use crate::row_proofs::ProofFetch;
 use crate::{Answer, QueryError, QueryOptions, Session};
 
-/// The delay before owners that gave no proof are asked again.
-const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The longest wait for an owner to repeat a false contribution.
 const REPETITION_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -74,29 +70,22 @@ impl Session {
     async fn collect_proofs(
         &self,
         state: &VerifiedState,
-        mut missing: Vec<MissingProofs>,
+        missing: Vec<MissingProofs>,
         deadline: Instant,
     ) -> Result<Vec<VerifiedRowProof>, QueryError> {
-        let mut proofs = Vec::new();
-        while !missing.is_empty() {
-            let mut fetch = ProofFetch::new(self, state, &missing, Priority::Save);
-            let mut received = fetch.run(&mut Default::default(), drop, |_| ()).await.proofs;
-            drop(fetch);
-            received.retain(|proof| proof.is_current(state) && !proof.is_shared());
-            for input in received.iter().map(VerifiedRowProof::input) {
-                let tasks = missing.iter_mut().filter(|task| task.scans == input.scans);
-                tasks.for_each(|task| task.owners.retain(|&owner| owner != input.owner));
-            }
-            missing.retain(|task| !task.owners.is_empty());
-            if received.is_empty() {
+        let (mut requests, mut proofs) = (self.request_saved_proofs(state, missing), Vec::new());
+        while let Some(fetched) = requests.fetch_proofs(&mut Default::default(), drop, |_| ()).await
+        {
+            if fetched.proofs.is_empty() {
                 self.check_pin_events(state).await?;
                 if Instant::now() >= deadline {
-                    let owners = missing.into_iter().flat_map(|task| task.owners).collect();
-                    return Err(FinalizationError::Unproved(owners).into());
+                    return Err(FinalizationError::Unproved(
+                        requests.list_missing_owners().collect(),
+                    )
+                    .into());
                 }
-                sleep(RETRY_DELAY).await;
             }
-            proofs.append(&mut received);
+            proofs.extend(fetched.proofs);
         }
         Ok(proofs)
     }

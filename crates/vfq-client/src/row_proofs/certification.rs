@@ -11,12 +11,13 @@ use vfq_core::round::RoundId;
 use vfq_core::state::Principal;
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::row_proofs::Priority;
+use vfq_verify::VerifiedState;
 use vfq_verify::answer::{CommittedAnswer, MissingProofs, PROVE_ALL, ReportedReason};
 use vfq_verify::row_proof::VerifiedRowProof;
 
-use super::ProofFetch;
 use super::limits::{check_circuit_limits, check_proof_limits, check_request_size};
 use super::machine::TaskFailure;
+use super::{FetchedProofs, ProofFetch};
 use crate::checks::QueryReports;
 use crate::clock::measure_cpu_time;
 use crate::{Answer, AnswerStats, Progress, QueryError, QueryOptions, Session};
@@ -38,7 +39,52 @@ struct Certification<'a> {
     stats: AnswerStats,
 }
 
+/// Asks for the proofs of a file again and again, until each has arrived.
+pub(crate) struct SavedProofRequests<'a> {
+    session: &'a Session,
+    state: &'a VerifiedState,
+    /// Owners leave it with their proofs. The indexes do not change.
+    missing: Vec<MissingProofs>,
+    is_retry: bool,
+}
+
+impl SavedProofRequests<'_> {
+    /// Asks once for the remaining proofs, as [`ProofFetch::run`] does. Returns `None` if none remains.
+    pub(crate) async fn fetch_proofs(
+        &mut self,
+        stats: &mut AnswerStats,
+        report_progress: impl Fn(usize),
+        on_proof: impl FnMut(&VerifiedRowProof),
+    ) -> Option<FetchedProofs> {
+        self.list_missing_owners().next()?;
+        if std::mem::replace(&mut self.is_retry, true) {
+            sleep(RETRY_DELAY).await;
+        }
+        let mut fetch = ProofFetch::new(self.session, self.state, &self.missing, Priority::Save);
+        let mut fetched = fetch.run(stats, report_progress, on_proof).await;
+        fetched.proofs.retain(|proof| proof.is_current(self.state) && !proof.is_shared());
+        for input in fetched.proofs.iter().map(VerifiedRowProof::input) {
+            let tasks = self.missing.iter_mut().filter(|task| task.scans == input.scans);
+            tasks.for_each(|task| task.owners.retain(|&owner| owner != input.owner));
+        }
+        Some(fetched)
+    }
+
+    pub(crate) fn list_missing_owners(&self) -> impl Iterator<Item = OwnerId> {
+        list_owners(&self.missing)
+    }
+}
+
 impl Session {
+    /// Prepares to ask for the `missing` proofs, against the roots in `state`.
+    pub(crate) fn request_saved_proofs<'a>(
+        &'a self,
+        state: &'a VerifiedState,
+        missing: Vec<MissingProofs>,
+    ) -> SavedProofRequests<'a> {
+        SavedProofRequests { session: self, state, missing, is_retry: false }
+    }
+
     /// Returns `answer` with a row proof from every included owner, at its own checkpoint, and ready
     /// to be saved. Owners can give one for 24 hours. Of `options`, only the timeout and the
     /// callback apply.
@@ -92,16 +138,13 @@ impl Certification<'_> {
         for proof in self.answer.kept_proofs.lock().iter() {
             self.committed.add_row_proof(proof);
         }
-        let mut missing = self.list_missing_proofs()?;
+        let missing = self.list_missing_proofs()?;
         let proof_count = list_owners(&missing).count();
         missing.iter().try_for_each(|missing| check_request_size(&missing.scans))?;
         self.stats.row_proof_count += proof_count;
-        while !missing.is_empty() {
-            self.fetch_proofs(&missing, proof_count).await?;
-            missing = self.list_missing_proofs()?;
-            if !missing.is_empty() {
-                sleep(RETRY_DELAY).await;
-            }
+        let mut requests = self.session.request_saved_proofs(&self.answer.summary().state, missing);
+        while self.fetch_proofs(&mut requests, proof_count).await? {
+            self.list_missing_proofs()?;
         }
         Ok(())
     }
@@ -119,29 +162,30 @@ impl Certification<'_> {
         self.committed.list_missing_proofs().map_err(QueryError::InvalidRequest)
     }
 
-    /// Asks once for the `missing` ones of `proof_count` proofs. Fails if an owner refuses.
+    /// Asks once for the missing ones of `proof_count` proofs, and returns whether there were any. Excludes
+    /// an owner that refuses.
     async fn fetch_proofs(
         &mut self,
-        missing: &[MissingProofs],
+        requests: &mut SavedProofRequests<'_>,
         proof_count: usize,
-    ) -> Result<(), QueryError> {
-        let Self { session, answer, options, reports, committed, stats } = self;
+    ) -> Result<bool, QueryError> {
+        let Self { session: _, answer, options, reports, committed, stats } = self;
         let (state, mut cpu_time) = (&answer.summary().state, Duration::ZERO);
         // An owner that is offline has not finished, so only proofs count as progress.
-        let finished_count = AtomicUsize::new(proof_count - list_owners(missing).count());
+        let finished_count = AtomicUsize::new(proof_count - requests.list_missing_owners().count());
         let report_progress = |_| {
             let finished_count = finished_count.load(Ordering::Relaxed);
             let progress = Progress::for_proofs(finished_count, proof_count);
             options.on_progress.iter().for_each(|on_progress| on_progress(progress));
         };
-        let mut fetch = ProofFetch::new(session, state, missing, Priority::Save);
         let add_proof = |proof: &VerifiedRowProof| {
             measure_cpu_time(&mut cpu_time, || reports.add_row_proof(committed, proof));
             answer.kept_proofs.lock().push(proof.clone());
             finished_count.fetch_add(1, Ordering::Relaxed);
         };
-        let mut failures = fetch.run(stats, report_progress, add_proof).await.failures;
-        drop(fetch);
+        let fetched = requests.fetch_proofs(stats, report_progress, add_proof).await;
+        let Some(FetchedProofs { mut failures, .. }) = fetched else { return Ok(false) };
+        let missing = &requests.missing;
         stats.verify_cpu_time += cpu_time;
         reports.wait_for_fraud_reports().await;
 
@@ -158,7 +202,7 @@ impl Certification<'_> {
             }
             committed.report_exclusion(owner, ReportedReason::NoRowProof);
         }
-        Ok(())
+        Ok(true)
     }
 }
 
