@@ -162,3 +162,33 @@ impl TimeBucket {
         now < self.charged_until
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use vfq_core::round::RoundId;
+
+    use super::super::links::SentRequest;
+    use super::*;
+
+    /// A cheap lane behind a costly one makes the queue overdue before the costly one's estimate ends.
+    #[test]
+    fn owner_is_never_overdue_since_a_future_time() {
+        let (mut queue, round) = (RequestQueue::default(), RoundId(0));
+        let (evaluation_time, lane) =
+            (Duration::from_millis(500), LaneId { round, lane: Lane::Fast });
+        queue.push_request(SentRequest {
+            round,
+            slot_index: 0,
+            dispatch_number: 0,
+            size_bytes: 0,
+            max_reply_bytes: 0,
+            send_time: Duration::ZERO,
+            evaluation_time,
+            base_time: evaluation_time,
+        });
+        queue.overdue_time = Some(Duration::from_millis(100));
+        let now = evaluation_time - Duration::from_millis(5);
+        let delay = DelayBudgets::default().assess_delay(OwnerId(0), &queue, lane, false, now);
+        assert!(delay == Some((Delay::OverdueSince(now), None)));
+    }
+}

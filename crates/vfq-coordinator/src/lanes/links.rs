@@ -282,3 +282,27 @@ impl RequestQueue {
         self.requests.iter().take(request_count).fold(self.work_end, WorkEnd::add_request)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn silence_in_one_lane_applies_to_the_other_until_any_activity() {
+        let (mut links, owner, to_time) =
+            (OwnerLinks::default(), OwnerId(0), Duration::from_millis);
+        let id = ConnectionId { owner, serial_number: 1 };
+        links.set_serving(id, true);
+        links.get_queue(id, Lane::Fast).unwrap().overdue_time = Some(to_time(70));
+        let select_slow_lane = |links: &mut OwnerLinks, time_ms| {
+            let selected = links.select_connection(owner, Lane::Slow, to_time(time_ms));
+            selected.map(|(_, queue)| queue.overdue_time)
+        };
+        assert_eq!(
+            [169, 170, 1_570].map(|time_ms| select_slow_lane(&mut links, time_ms)),
+            [Ok(None), Ok(Some(to_time(70))), Err(MissingReason::Stalled)]
+        );
+        links.record_activity(id, to_time(1_600), drop);
+        assert_eq!(select_slow_lane(&mut links, 1_700), Ok(None));
+    }
+}

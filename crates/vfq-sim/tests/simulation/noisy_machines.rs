@@ -60,7 +60,7 @@ fn list_latencies_ms(world: &World, seconds: Range<u64>) -> Vec<usize> {
 fn measure_latency_on_noisy_machines() {
     const COORDINATOR_COUNT: usize = 8;
     const SECONDS: u32 = 20;
-    let names = ["quiet", "owners", "coordinators", "stalls", "all", "crash", "pause"];
+    let names = ["quiet", "owners", "coordinators", "stalls", "all", "crash", "pause", "backlog"];
     let lines = map_seeds(0..names.len() as u64, |index| {
         let name = names[index as usize];
         let mut world = create_world(12 * OWNERS_PER_MACHINE as u32, COORDINATOR_COUNT as u32);
@@ -77,6 +77,13 @@ fn measure_latency_on_noisy_machines() {
         let stalls = (1..SECONDS).step_by(3).filter(|_| has_noise("stalls"));
         let mut faults =
             Vec::from_iter(stalls.map(|at| (at, Fault::Pause(Party::Owner(at as usize * 50)))));
+        if name == "backlog" {
+            let owners = world.owners[..OWNERS_PER_MACHINE / 4].iter_mut();
+            owners.for_each(|owner| owner.scan_time = Duration::from_millis(65));
+            // The checker permits the exclusion of an owner with any fault.
+            let parties = (0..OWNERS_PER_MACHINE / 4).map(Party::Owner);
+            faults.extend(parties.map(|party| (0, Fault::Delay(party, Duration::ZERO))));
+        }
         if let "crash" | "pause" = name {
             let fault = if name == "crash" { Fault::Crash } else { Fault::Pause };
             faults.push((10, fault(Party::Coordinator(0))));

@@ -55,6 +55,22 @@ fn grace_period_counts_from_the_later_of_the_first_overdue_requests() {
     }
 }
 
+/// One late owner gets 300 ms in this network, and several get 500 ms.
+#[test]
+fn owner_that_remains_after_a_shared_pause_gets_as_long_again_as_the_pause_has_lasted() {
+    for (pause_ms, expected_ms) in [(100, 400), (400, 800)] {
+        let (mut harness, _) = Harness::join(0.5);
+        let owners = harness.round().list_primary_owners(0)[..5].to_vec();
+        let delays = Vec::from_iter(owners.iter().map(|&owner| (owner, build_overdue(0))));
+        (0..2).for_each(|coordinator| harness.send_status(coordinator, &delays));
+        harness.deliver_all_except(&owners);
+        harness.advance_time(pause_ms);
+        harness.deliver_owners(0, &owners[1..]);
+        assert_eq!(harness.wait_for_decision(), expected_ms);
+        assert_eq!(harness.take_exclusions(), Ok(vec![(owners[0], "stalled".into())]));
+    }
+}
+
 #[test]
 fn late_owner_is_awaited_beyond_its_grace_period_while_coverage_needs_it() {
     let (mut harness, owner) = Harness::join(1.0);

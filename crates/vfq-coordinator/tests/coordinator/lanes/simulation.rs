@@ -1,11 +1,11 @@
 //! Two lane machines with a registry and owners in memory. The real verifier checks what they send.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use vfq_coordinator::lanes::{Action, ConnectionId, LaneMachine, RoundEntry};
+use vfq_coordinator::lanes::{Action, ConnectionId, LaneMachine, RoundEntry, VerifiedReplies};
 use vfq_core::assignment::Routes;
 use vfq_core::encoding::{decode, encode};
 use vfq_core::hash::Hash;
@@ -65,6 +65,7 @@ pub struct SentRequest {
 enum Event {
     Reply(SentRequest),
     Commit(Signed<ResultBlocks>),
+    Verification(VerifiedReplies),
 }
 
 /// One scan of the fast lane for each request, unless they name the same one.
@@ -96,6 +97,10 @@ pub struct Simulation {
     pub dead_coordinator: Option<usize>,
     /// The further time that the replies to each coordinator take.
     pub reply_delays_ms: [u64; 2],
+    /// The time that coordinator 0 takes for each batch of replies that is not small.
+    pub verification_ms: u64,
+    /// The replies that each coordinator has verified.
+    pub verified_counts: [usize; 2],
     pub drops_submissions: bool,
     pub is_recent: bool,
     pub requests: Vec<SentRequest>,
@@ -148,6 +153,8 @@ impl Simulation {
             owners: vec![model; owner_count as usize],
             dead_coordinator: None,
             reply_delays_ms: [0; 2],
+            verification_ms: 0,
+            verified_counts: [0; 2],
             drops_submissions: false,
             is_recent: true,
             requests: Vec::new(),
@@ -269,6 +276,7 @@ impl Simulation {
                 match event.remove() {
                     Event::Reply(request) => self.answer_request(request),
                     Event::Commit(entry) => self.commit_entry(entry),
+                    Event::Verification(result) => self.machines[0].handle_verified_replies(result),
                 }
             }
         }
@@ -295,7 +303,7 @@ impl Simulation {
         let owner_keys = round.state().owners().map(|record| record.enrollment.body.public_key);
         let keys = Vec::from_iter(owner_keys.map(|key| PairKey::derive(&analyst_key, &key)));
         let (mut delivery, mut history, mut unlogged) =
-            (Delivery::default(), EntryHistory::new(round), None);
+            (Delivery::default(), EntryHistory::new(round), VecDeque::new());
         for (time_ms, sender, analyst, update) in &self.updates {
             if (*sender, update.request) != (coordinator, query.digests[asker_index]) {
                 continue;
@@ -307,11 +315,12 @@ impl Simulation {
                     delivery.status_times_ms.push(*time_ms);
                 }
                 LaneEvent::Blocks(blocks) => {
-                    assert!(unlogged.is_none() && !delivery.status_times_ms.is_empty());
-                    unlogged = Some(lane.check_blocks(coordinator, blocks.clone(), &keys).unwrap());
+                    assert!(unlogged.len() < 2 && !delivery.status_times_ms.is_empty());
+                    unlogged
+                        .push_back(lane.check_blocks(coordinator, blocks.clone(), &keys).unwrap());
                 }
                 LaneEvent::Logged(inclusion) => {
-                    let mut blocks = unlogged.take().unwrap();
+                    let mut blocks = unlogged.pop_front().unwrap();
                     blocks.verify_inclusion(inclusion, &mut history).unwrap();
                     let results = blocks.blocks()[0].list_results();
                     let results =
@@ -392,9 +401,16 @@ impl Simulation {
                         }
                     }
                     Action::Verify(job) => {
+                        let is_slow =
+                            coordinator == 0 && self.verification_ms > 0 && !job.is_small();
                         let result = job.verify_replies();
+                        self.verified_counts[coordinator] += result.valid.len();
                         self.single_check_count += result.count_single_checks();
-                        self.machines[coordinator].handle_verified_replies(result);
+                        if is_slow {
+                            self.schedule_event(self.verification_ms, Event::Verification(result));
+                        } else {
+                            self.machines[coordinator].handle_verified_replies(result);
+                        }
                     }
                     Action::Feed(_) => {}
                     Action::Submit { entry, .. } => {

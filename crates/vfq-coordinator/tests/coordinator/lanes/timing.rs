@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use vfq_coordinator::lanes::timing::MAX_VERIFICATION_JOBS;
 use vfq_coordinator::lanes::{ConnectionId, Reachability};
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::owner_set::OwnerSet;
@@ -387,6 +388,26 @@ fn slow_coordinator_leaves_its_owners_to_the_other_until_it_recovers_or_the_othe
             assert_eq!(lanes[1], ([64, 0], 300 + LOGGED_MS));
         }
     }
+}
+
+#[test]
+fn coordinator_that_is_behind_verifies_no_reply_that_the_other_has_logged_meanwhile() {
+    let mut simulation = Simulation::new(200);
+    simulation.verification_ms = 1_000;
+    (0..12).for_each(|_| drop(simulation.run_query(20)));
+    simulation.run_for(3_000);
+    let expected = [MAX_VERIFICATION_JOBS * simulation.get_primary_owners(0).len(), 12 * 200];
+    assert_eq!(simulation.verified_counts, expected);
+    assert_eq!(simulation.machines[0].list_unfinished_lanes(), []);
+}
+
+#[test]
+fn last_reply_of_the_dispatch_is_submitted_while_the_first_entry_is_being_logged() {
+    let (mut simulation, owner) = start_network();
+    simulation.owners[owner.index()].reply_ms = ROUND_TRIP_MS + 32;
+    let query = simulation.run_query(1_000);
+    let entries = simulation.verify_delivery(&query, 0, 0).entries;
+    assert_eq!((entries[0].0, &entries[1]), (1_030 + LOGGED_MS, &(1_032 + LOGGED_MS, vec![owner])));
 }
 
 #[test]
