@@ -99,23 +99,6 @@ def known_issue_large_results_do_not_delay_the_counts_of_their_session(network, 
     return failure_count == late_count == 0, description
 
 
-@declare_issue(r"\d+ bytes for each owner", on_request="slow")
-def known_issue_most_frequent_codes_do_not_download_every_cell(network, is_control):
-    """The target of 10 MB from 4,000 owners is 2.5 kB for each. This allows twice that."""
-    start_cluster(network, "--owners=10", "--rows=2000000..3000000")
-    key = "LEFT(diagnosis_code, 1)" if is_control else "diagnosis_code"
-    sql = (
-        f"SELECT {key}, COUNT(*) FROM records WHERE diagnosis_code IS NOT NULL AND sex = 'F' "
-        "GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10"
-    )
-    # Without row proofs, which a network of 4,000 owners would rarely need.
-    flags = ["--config=net/analyst.toml", "--format=json", "--max-unproved-share=1"]
-    answer = json.loads(network.run_command("query", *flags, sql).stdout)
-    assert len(answer["rows"]) == len(answer["included"]) == 10
-    bytes_per_owner = answer["stats"]["answer_bytes"] // 10
-    return bytes_per_owner <= 5000, f"{bytes_per_owner} bytes for each owner"
-
-
 @declare_issue(r"'stalled'", on_request="needs a quiet machine")
 def known_issue_owner_that_pauses_briefly_is_not_excluded(network, is_control):
     """A pause looks like a crash. The grace period is shortest if under 0.5% of owners are late."""
