@@ -3,8 +3,7 @@
 
 mod clock;
 
-use std::collections::{BTreeMap, VecDeque};
-use std::num::NonZero;
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -26,9 +25,7 @@ use vfq_replica::SealedReplica;
 
 use self::clock::{FeedDelay, RunningClock};
 use crate::backend::Backend;
-use crate::lanes::{
-    Action, LaneMachine, RoundAuthenticator, RoundEntry, VerificationJob, VerifiedReplies,
-};
+use crate::lanes::{Action, LaneMachine, RoundAuthenticator, RoundEntry, VerifiedReplies};
 use crate::limits::{MAX_MIRROR_AGE, MAX_RESULT_MEMORY_BYTES, POLL_INTERVAL, SWEEP_INTERVAL};
 use crate::mirror::RoundEvents;
 use crate::owners::OwnerEvent;
@@ -70,9 +67,7 @@ pub struct Driver {
     backend: Arc<Backend>,
     authenticator: RoundAuthenticator,
     feed_delay: FeedDelay,
-    queued_jobs: VecDeque<VerificationJob>,
     running_jobs: JoinSet<VerifiedReplies>,
-    max_running_jobs: usize,
     /// Each returns the root of its entry.
     submissions: JoinSet<Hash>,
     submitted_roots: FxHashSet<Hash>,
@@ -116,9 +111,7 @@ pub async fn run_lanes(
         backend: backend.clone(),
         authenticator: RoundAuthenticator::default(),
         feed_delay: FeedDelay::default(),
-        queued_jobs: VecDeque::new(),
         running_jobs: JoinSet::new(),
-        max_running_jobs: std::thread::available_parallelism().map_or(1, NonZero::get),
         submissions: JoinSet::new(),
         submitted_roots: FxHashSet::default(),
         reachability_time: None,
@@ -307,7 +300,13 @@ impl Driver {
                 Action::SendLane { lane, task, targets } => {
                     self.backend.owners.send_lane(lane, &task, &targets)
                 }
-                Action::Verify(job) => self.queued_jobs.push_back(job),
+                Action::Verify(job) if job.is_small() => {
+                    self.finish_job(job.verify_replies());
+                    self.machine.handle_timeout(self.now);
+                }
+                Action::Verify(job) => {
+                    drop(self.running_jobs.spawn_blocking(|| job.verify_replies()))
+                }
                 Action::Feed(entry) => self.backend.certifiers.feed_entry(*entry),
                 Action::Submit { entry, is_repeat } => {
                     // The followed node may be a silent leader.
@@ -323,11 +322,6 @@ impl Driver {
                     }
                 }
             }
-        }
-        while self.running_jobs.len() < self.max_running_jobs
-            && let Some(job) = self.queued_jobs.pop_front()
-        {
-            self.running_jobs.spawn_blocking(|| job.verify_replies());
         }
     }
 
