@@ -47,6 +47,7 @@ pub struct WorkerPool {
     disk: BlockingThreads,
     slow_lane: BlockingThreads,
     interactive_proof: ProofQueue,
+    costly_proof: ProofQueue,
     small_proof: ProofQueue,
     /// The pools of one thread that [`Queue::SmallProof`] has started, and is not using.
     idle_threads: Arc<Mutex<Vec<Arc<ThreadPool>>>>,
@@ -68,6 +69,8 @@ pub(crate) enum Queue {
     Disk,
     /// Row proofs for the default rule.
     InteractiveProof,
+    /// Those that take long. In a common queue, they would take all permits from the short ones.
+    CostlyProof,
     /// Those of a small table. Each runs on one thread, which keeps its heap for the next.
     SmallProof,
     /// Row proofs for answers in which every owner must prove. They have a deadline too, so they get
@@ -94,6 +97,7 @@ impl WorkerPool {
             foreground,
             background,
             interactive_proof: ProofQueue::new("owner-proof", thread_count, enter_background),
+            costly_proof: ProofQueue::new("owner-proof", thread_count, enter_background),
             small_proof: ProofQueue::new("owner-proof", thread_count, enter_background),
             idle_threads: Arc::default(),
             save_proof: ProofQueue::new("owner-save", thread_count, enter_background),
@@ -139,6 +143,7 @@ impl WorkerPool {
                 return result.unwrap_or_else(|error| resume_unwind(error.into_panic()));
             }
             Queue::InteractiveProof => self.interactive_proof.acquire_threads().await,
+            Queue::CostlyProof => self.costly_proof.acquire_threads().await,
             Queue::SmallProof => {
                 let permit = acquire_permit(&self.small_proof.permits).await;
                 let idle = self.idle_threads.lock().pop();

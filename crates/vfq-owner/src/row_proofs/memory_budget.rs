@@ -10,12 +10,17 @@ const MAX_RESERVED_BYTES: usize = 1 << 30;
 /// A part of this size needs no reservation, so small proofs do not queue behind large ones. The
 /// 16 proving slots bound the total of such parts.
 const MAX_UNRESERVED_BYTES: usize = 16 << 20;
+/// A part of this size can instead use [`SMALL_PART_BUDGET_BYTES`], so that a typical proof of a code
+/// list does not wait for the parts of a whole table.
+const MAX_SMALL_PART_BYTES: usize = 128 << 20;
+const SMALL_PART_BUDGET_BYTES: usize = 2 * MAX_SMALL_PART_BYTES;
 
 /// Two first-in, first-out queues for [`MAX_RESERVED_BYTES`] each. With one, the holders of witnesses
 /// could wait for each other's bytes to prove their parts.
 pub struct MemoryBudget {
     part_bytes: Semaphore,
     witness_bytes: Semaphore,
+    small_part_bytes: Semaphore,
     runtime: Handle,
 }
 
@@ -23,7 +28,8 @@ impl MemoryBudget {
     /// Must be called within a runtime.
     pub fn new() -> Self {
         let [part_bytes, witness_bytes] = [MAX_RESERVED_BYTES; 2].map(Semaphore::new);
-        Self { part_bytes, witness_bytes, runtime: Handle::current() }
+        let small_part_bytes = Semaphore::new(SMALL_PART_BUDGET_BYTES);
+        Self { part_bytes, witness_bytes, small_part_bytes, runtime: Handle::current() }
     }
 
     /// Blocks until `allocation` fits. Returns `None` for a small one, or on `cancellation`.
@@ -39,7 +45,15 @@ impl MemoryBudget {
         if size_bytes <= MAX_UNRESERVED_BYTES {
             return None;
         }
-        let permit = free_bytes.acquire_many(size_bytes.min(MAX_RESERVED_BYTES) as u32);
+        let is_small = matches!(allocation, Allocation::Part(..=MAX_SMALL_PART_BYTES));
+        let permit_count = size_bytes.min(MAX_RESERVED_BYTES) as u32;
+        let permit = async {
+            tokio::select! {
+                biased;
+                permit = free_bytes.acquire_many(permit_count) => permit,
+                permit = self.small_part_bytes.acquire_many(permit_count), if is_small => permit,
+            }
+        };
         self.runtime.block_on(cancellation.run_until_cancelled(permit))?.ok()
     }
 }
@@ -58,12 +72,13 @@ mod tests {
         let first = budget.reserve_bytes(Part(MAX_RESERVED_BYTES - 1), &cancellation).unwrap();
         std::thread::scope(|scope| {
             let second = scope.spawn(|| {
-                budget.reserve_bytes(Part(MAX_UNRESERVED_BYTES + 1), &cancellation).is_some()
+                budget.reserve_bytes(Part(MAX_SMALL_PART_BYTES + 1), &cancellation).is_some()
             });
             while budget.part_bytes.available_permits() > 0 && !second.is_finished() {
                 std::thread::yield_now();
             }
             budget.reserve_bytes(Part(MAX_UNRESERVED_BYTES), &cancellation);
+            assert!(budget.reserve_bytes(Part(MAX_SMALL_PART_BYTES), &cancellation).is_some());
             assert!(budget.reserve_bytes(Witness(usize::MAX), &cancellation).is_some());
             cancellation.cancel();
             assert!(!second.join().unwrap());

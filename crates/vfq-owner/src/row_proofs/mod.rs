@@ -50,6 +50,8 @@ use crate::workers::Queue;
 const SLOT_COUNTS: [usize; 3] = [4, 2, 2];
 /// In a larger table, applying each scan to the chunks of all others costs more than sharing saves.
 const MAX_SHARING_ROW_COUNT: u64 = 1 << 17;
+/// A proof with a greater estimated cost runs in [`Queue::CostlyProof`].
+const MAX_INTERACTIVE_COST: Duration = Duration::from_millis(250);
 
 struct RowProofService {
     context: Arc<Context>,
@@ -170,9 +172,10 @@ impl RowProofService {
                 jobs.get_or_create_job((digest, analyst), (version, scans), &context.cancellation);
             (job, key.as_ref().is_some_and(|key| jobs.has_batch(key)))
         };
+        let estimated_cost = estimate_cost(scans, record.row_count());
         // A job that joins a batch ends with it, and so needs no credit of its own.
         let cost = (task.priority == Priority::DefaultRule && !job.is_admitted() && !has_batch)
-            .then(|| estimate_cost(scans, record.row_count()));
+            .then_some(estimated_cost);
         let has_credit = |cost| match key {
             Some(_) => self.admission.has_batch_credit(),
             None => self.admission.has_credit(analyst, cost),
@@ -202,7 +205,11 @@ impl RowProofService {
             permits = start_job => permits,
         };
         if let Some((slot, turn)) = permits {
-            let queue = if key.is_some() { Queue::SmallProof } else { select_queue(task.priority) };
+            let queue = if key.is_some() {
+                Queue::SmallProof
+            } else {
+                select_queue(task.priority, estimated_cost)
+            };
             let (jobs, memory, pacer) =
                 (self.jobs.clone(), self.memory.clone(), self.pacer.clone());
             let batch = Batch { key, analyst, state, pin, root, objective, jobs, memory, pacer };
@@ -245,8 +252,9 @@ fn estimate_cost(scans: &[RowScan], row_count: u64) -> Duration {
     Duration::from_micros(estimate_proving_cost_us(scans, (share * row_count as f64) as u64))
 }
 
-fn select_queue(priority: Priority) -> Queue {
+fn select_queue(priority: Priority, estimated_cost: Duration) -> Queue {
     match priority {
+        Priority::DefaultRule if estimated_cost > MAX_INTERACTIVE_COST => Queue::CostlyProof,
         Priority::DefaultRule => Queue::InteractiveProof,
         Priority::Save => Queue::SaveProof,
         Priority::Background => Queue::BulkProof,
@@ -255,15 +263,45 @@ fn select_queue(priority: Priority) -> Queue {
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
+    use std::sync::OnceLock;
+
+    use futures::FutureExt;
+    use futures::future::join_all;
+    use tokio::time::timeout;
+
     use super::*;
     use crate::workers::WorkerPool;
 
     #[tokio::test]
     async fn proofs_with_a_deadline_have_the_same_scheduling_priority() {
         let workers = WorkerPool::new(1);
-        let get_niceness = |priority| {
-            workers.run_job(select_queue(priority), || rustix::process::nice(0).unwrap())
+        let get_niceness = |priority, cost| {
+            workers.run_job(select_queue(priority, cost), || rustix::process::nice(0).unwrap())
         };
-        assert_eq!(get_niceness(Priority::Save).await, get_niceness(Priority::DefaultRule).await);
+        let expected = get_niceness(Priority::Save, Duration::ZERO).await;
+        for cost in [Duration::ZERO, Duration::MAX] {
+            assert_eq!(get_niceness(Priority::DefaultRule, cost).await, expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn cheap_proof_does_not_wait_for_costly_ones() {
+        let (workers, release) = (WorkerPool::new(1), Arc::new(OnceLock::<()>::new()));
+        let run_proof = |cost, release: Option<Arc<OnceLock<()>>>| {
+            let wait = move || release.iter().for_each(|release| *release.wait());
+            workers.run_job(select_queue(Priority::DefaultRule, cost), wait)
+        };
+        let costly = (0..64).map(|_| run_proof(Duration::from_secs(1), Some(release.clone())));
+        let cheap = async {
+            let proof = run_proof(Duration::from_millis(100), None);
+            timeout(Duration::from_secs(60), proof).await.unwrap();
+            release.set(()).unwrap();
+        };
+        // Each costly job starts or queues before the cheap one.
+        let costly = Vec::from_iter(costly.map(Box::pin).map(|mut job| {
+            assert!(job.as_mut().now_or_never().is_none());
+            job
+        }));
+        tokio::join!(join_all(costly), cheap);
     }
 }
