@@ -47,11 +47,14 @@ An owner takes 0.4 to 1 µs for a load, and 0.1 to 0.2 µs to charge it, with wa
 | Each repetition of a result | A result of at least 2 ms is proved, and so charged, once for each version. Its memory is charged each time, since the prover holds each reply | Once for each span. Versions of several scans alternate in the prover's order, so each can need another section |
 | A burst in one period of 2 s | The leader pools 10 s, as owners do. Each period pays for its own sections and literals | A capacity of 10 s for each period, which owners could not sustain |
 
+## The reply path
+
+For 179,933 realistic scans, an owner's loads take 119 ms and their charges 19 ms, beside 4,900 ms of evaluation. The capacity and the span are now computed once for each reply instead of
+each scan, which was not measured alone. An owner that certifies nothing skips the loads, and saves those 2.4%. That includes the simulated owners outside `--certified-share`.
+
 ## What remains
 
-- An owner of 50 million rows with two cores affords four base sections in a period, and a burst has 8 retracting roots. More time would not suffice: nine sections
-  are charged 228 MB of the 192 MiB. The owner would have to delay a retracting root that it cannot afford.
-- The memory capacity ends at about 690 realistic statements a second (computed), where the leader used to admit 1,000.
+- A burst of retractions exceeded the budget of a large owner, and the memory ended at 690 statements a second. [Both are fixed since](bugs/large-owner-budget.md).
 - A period can overlap two of an owner's budgets, for each of two coordinators, and a restart starts another. The deadline of three periods absorbs much of that in time. In memory only the leader's budget bounds it.
 - A numeric column's dictionary can be a range, so the bound of its values can be its rows. Different fine histograms of a large owner, or one at many versions, are then overcharged, as in the sixth row.
 - Owners of 50 million rows are not measured. The charge for rows is linear, and the prover's time is not once its batches exceed the cache.

@@ -26,6 +26,21 @@ the thread's share by weight, and no more. So one priority serves both aims, and
 
 Half of the cores were not chosen. They would halve both the speed on an idle owner and the share of a saturated one, and save a round about a millisecond.
 
+## A running network
+
+Linux wakes a thread on a core that runs only `SCHED_IDLE` as on an idle one, and does not do that for niceness 10. To measure that, 84 owners shared 8 cores, 42 of them certified
+with a period of 20 s, and a script changed the provers' policy every 3 s. There were 150 realistic statements a second without rankings or row proofs, on the simulated WAN.
+
+| Provers | Intervals | Median of their p50, ms | Of their p95 |
+| --- | --- | --- | --- |
+| None | 14 | 131.6 | 156 |
+| About 8 at niceness 10 | 16 | 131.9 | 158 |
+| About 8 under `SCHED_IDLE` | 16 | 130.9 | 154 |
+
+Compilers at niceness 19 also ran on those cores, which hides a part of any difference. Two other attempts were less favorable. With all servers on 12 cores, one run of each build had a p50 of
+140 to 161 ms while owners proved at niceness 10, and of 127 to 150 under `SCHED_IDLE`. And with the certifiers on the 4 cores of the coordinators and analysts, at twice the rate, latency rose to 5 s under
+either policy of the owners. Niceness orders only the threads of one session, so certifiers need cores of their own.
+
 ## Locks
 
 The reply journal and a certifier's feed were locked by threads that could then wait a second for a core. Workers now get a snapshot or a list of locations instead.
@@ -33,7 +48,5 @@ A prover still takes the lock of the row store for a snapshot, a few times for e
 runs again within about ten time slices, and so does one of the row proofs that take the same locks.
 
 ## What remains
-
-Linux wakes a thread on a core that runs only `SCHED_IDLE` as on an idle one, and does not do that for niceness 10. The effect of that placement on many cores is not measured.
 
 Analysts that keep all of an owner's slots for row proofs busy leave its certificates about a tenth of the cores (computed). That suffices for typical traffic, but not for the costliest that the budgets admit.

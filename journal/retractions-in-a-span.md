@@ -33,5 +33,6 @@ A span has at most 32 later retracting roots, so that marks fit a byte. Only an 
 | 8 | 9; 208; 12; 12.4 MB | 1; 46; 4.1; 1.4 MB |
 
 The figures for 2 and 9 spans are multiples of one measured span of 90,000 and of 20,000 statements. 48 s are 0.08 cores.
+One span of 50 million rows with 300 statements and two retracting roots took 387 s on twelve loaded threads, where the budget charges about 264.
 
 **No second reader has reviewed this argument yet.** The tests forge marks above their range, of another run, and in sums.
