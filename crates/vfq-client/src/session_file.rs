@@ -30,8 +30,11 @@ pub const FORK_EVIDENCE_FORMAT: FileFormat = FileFormat { magic: b"vfq-fork\n", 
 
 const SESSION_FORMAT: FileFormat = FileFormat { magic: b"vfq-session\n", version: 1 };
 const CHECKPOINT_FORMAT: FileFormat = FileFormat { magic: b"vfq-session-checkpoint\n", version: 1 };
-/// A process writes the state at its first sync, when the coordinators change, and at this interval.
-const STATE_WRITE_INTERVAL: Duration = Duration::from_secs(3600);
+/// A process writes the state when the coordinators change, and at this interval.
+const STATE_WRITE_INTERVAL_MS: u64 = 3_600_000;
+/// Its first write waits until the stored state is this old. At peak load, the next process then
+/// verifies the changes in about the time of that write.
+const FIRST_WRITE_AGE_MS: u64 = 10_000;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -45,9 +48,19 @@ pub(crate) struct SessionFile {
 }
 
 struct StateWrite {
-    time: Instant,
+    /// The registry clock at which the next write is due.
+    due_ms: u64,
     /// The key and the address of each coordinator in the state.
     coordinators: Vec<(PublicKey, String)>,
+}
+
+impl StateWrite {
+    fn new(state: &VerifiedState, interval_ms: u64) -> Self {
+        let coordinators = state.catalog().coordinators();
+        let coordinators = coordinators.map(|member| (member.public_key, member.address.into()));
+        let due_ms = state.catalog().clock_ms().saturating_add(interval_ms);
+        Self { due_ms, coordinators: coordinators.collect() }
+    }
 }
 
 /// Holds the lock on a file until it is dropped or the process ends.
@@ -80,6 +93,11 @@ impl SessionFile {
         }
     }
 
+    /// Records that the session file holds `state`, and that it is valid.
+    pub fn record_restored_state(&self, state: &VerifiedState) {
+        *self.last_state_write.lock() = Some(StateWrite::new(state, FIRST_WRITE_AGE_MS));
+    }
+
     /// Stores `checkpoint`, and its `state` if that is due. Returns the stored checkpoint instead
     /// if that is not `expected`.
     pub async fn replace_checkpoint(
@@ -105,16 +123,13 @@ impl SessionFile {
             file.write_copies(checkpoint.signed(), write_file)?;
             *file.last_stored.lock() = Some(checkpoint);
             let Some(state) = state else { return Ok(None) };
-            let coordinators = state.catalog().coordinators();
-            let coordinators = Vec::from_iter(
-                coordinators.map(|member| (member.public_key, member.address.into())),
-            );
+            let next = StateWrite::new(&state, STATE_WRITE_INTERVAL_MS);
             let is_current = |write: &StateWrite| {
-                write.time.elapsed() < STATE_WRITE_INTERVAL && write.coordinators == coordinators
+                state.catalog().clock_ms() < write.due_ms && write.coordinators == next.coordinators
             };
             if stored.is_none() || !last_state_write.as_ref().is_some_and(is_current) {
                 SESSION_FORMAT.write(&file.path, &state.to_update())?;
-                *last_state_write = Some(StateWrite { time: Instant::now(), coordinators });
+                *last_state_write = Some(next);
             }
             Ok(None)
         })

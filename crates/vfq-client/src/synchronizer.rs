@@ -342,6 +342,7 @@ impl Synchronizer {
         {
             known = VerifiedState::restore(&self.trust, &stored)
                 .inspect(|state| self.coordinators.update_table(state))
+                .inspect(|state| file.record_restored_state(state))
                 .inspect_err(|error| tracing::warn!("downloading the state again: {error}"))
                 .ok();
         }

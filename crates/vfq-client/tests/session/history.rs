@@ -225,6 +225,22 @@ async fn later_syncs_store_their_checkpoint_without_rewriting_the_state() {
     assert!(matches!(restarted, Err(QueryError::Fork { .. })));
 }
 
+#[tokio::test]
+async fn new_process_rewrites_the_state_only_once_that_is_old() {
+    let network = MockNetwork::start().with_session_file();
+    network.connect().await;
+    let read_file = || std::fs::read(network.config.session_file.as_ref().unwrap()).unwrap();
+    let first_content = read_file();
+    network.connect().await;
+    assert!(read_file() == first_content);
+    for _ in 0..20 {
+        network.lock().registry.timestamp_ms += 1_000;
+        network.lock().registry.seal(Vec::new());
+    }
+    network.connect().await;
+    assert!(read_file() != first_content);
+}
+
 fn start_epoch(network: &MockNetwork) {
     let state = network.lock().registry.state().clone();
     let key_set = RegistryKeySet {

@@ -93,6 +93,10 @@ impl CommittedAnswer {
             Some(state.get_owner(owner)?.current_summary()?.retracted_count)
         };
         let owners = self.statements.iter().flat_map(|other| &other.plan.selected_owners);
+        let get_root = |state: &VerifiedState, owner: OwnerId| {
+            state.owner_summaries().get(owner.index()).map(|summary| summary.root_digest)
+        };
+        let owners = owners.filter(|&&id| get_root(earlier, id) != get_root(&self.state, id));
         self.retracting_owners.extend(owners.filter(|&&owner| {
             let counts =
                 count_retractions(earlier, owner).zip(count_retractions(&self.state, owner));
