@@ -62,6 +62,19 @@ impl Coordinators {
         self.table.lock().clone()
     }
 
+    /// Opens a further connection to `endpoint`.
+    pub fn open_link(&self, endpoint: Endpoint) -> Link {
+        Link::new(endpoint, self.key.clone(), self.link_options.clone())
+    }
+
+    /// Replaces every link. The earlier ones close once nothing uses them.
+    pub fn reopen_links(&self) {
+        let mut table = self.table.lock();
+        let enrolled = table.get_enrolled_peers().iter().map(|peer| peer.link.endpoint().clone());
+        let (peers, routes) = (self.connect_peers(enrolled.collect(), &[]), table.routes.clone());
+        *table = Arc::new(RoutingTable { peers, enrolled_count: table.enrolled_count, routes });
+    }
+
     /// Removes the configured coordinators whose keys `fresh_state` does not list.
     pub fn prune_bootstrap_endpoints(&self, fresh_state: &RegistryState) {
         let enrolled = fresh_state.catalog().coordinators();
@@ -108,8 +121,7 @@ impl Coordinators {
         let connect_peer = |endpoint: Endpoint| {
             let existing = open.iter().find(|peer| *peer.link.endpoint() == endpoint);
             existing.cloned().unwrap_or_else(|| {
-                let link = Link::new(endpoint, self.key.clone(), self.link_options.clone());
-                Arc::new(Peer { link, demoted_until: Mutex::default() })
+                Arc::new(Peer { link: self.open_link(endpoint), demoted_until: Mutex::default() })
             })
         };
         endpoints.into_iter().map(connect_peer).collect()

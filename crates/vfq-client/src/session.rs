@@ -85,7 +85,7 @@ struct Shared {
     proof_window: ProofWindow,
     proof_verifier: Arc<ProofVerifier>,
     concurrency_limit: ConcurrencyLimit,
-    subscriptions: Subscriptions,
+    subscriptions: Mutex<Arc<Subscriptions>>,
     pair_keys: PairKeyCache,
     pinned_states: PinnedStates,
     _background_sync: Option<AbortOnDropHandle<()>>,
@@ -134,7 +134,7 @@ impl Session {
             proof_window: ProofWindow::default(),
             proof_verifier: Arc::default(),
             concurrency_limit: ConcurrencyLimit::default(),
-            subscriptions: Subscriptions::default(),
+            subscriptions: Mutex::default(),
             pinned_states: PinnedStates::default(),
             _background_sync: background_sync,
         })))
@@ -163,7 +163,7 @@ impl Session {
     /// Subscribes at the coordinators and derives the keys shared with the owners, which the first
     /// query would otherwise wait for.
     pub async fn prepare_queries(&self) {
-        self.0.subscriptions.follow_table(&self.synchronizer().coordinators.get_table());
+        self.subscriptions().follow_table(&self.synchronizer().coordinators);
         self.0.pair_keys.get_keys(&self.state()).await;
     }
 
@@ -237,8 +237,20 @@ impl Session {
         &self.0.concurrency_limit
     }
 
-    pub(crate) fn subscriptions(&self) -> &Subscriptions {
-        &self.0.subscriptions
+    pub(crate) fn subscriptions(&self) -> Arc<Subscriptions> {
+        self.0.subscriptions.lock().clone()
+    }
+
+    /// If `congested` are the standing subscriptions, leaves their connections to the queries that
+    /// use them, and opens new ones for everything else.
+    pub(crate) fn replace_connections(&self, congested: &Subscriptions) {
+        let (mut standing, coordinators) =
+            (self.0.subscriptions.lock(), &self.synchronizer().coordinators);
+        if std::ptr::eq(&**standing, congested) {
+            coordinators.reopen_links();
+            *standing = standing.create_successor(false);
+            standing.follow_table(coordinators);
+        }
     }
 
     pub(crate) fn pair_keys(&self) -> &PairKeyCache {

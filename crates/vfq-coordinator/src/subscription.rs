@@ -15,7 +15,7 @@ use vfq_core::hash::Hash;
 use vfq_core::ids::MemberId;
 use vfq_core::round::SubscriptionId;
 use vfq_net::Responder;
-use vfq_protocol::rounds::LaneUpdate;
+use vfq_protocol::rounds::{BlocksSize, LARGE_BLOCKS_BYTES, LaneEvent, LaneUpdate};
 use vfq_protocol::{RequestError, Response};
 
 use crate::backend::Backend;
@@ -74,11 +74,15 @@ pub async fn serve_subscription(
             () = async { sleep(WINDOW_POLL_INTERVAL).await }, if !backlog.queues.is_empty() => {}
         }
         while responder.unsent_bytes() < SUBSCRIPTION_WINDOW_BYTES
-            && let Some(update) = backlog.pop_update()
+            && let Some((update, size_bytes)) = backlog.pop_update()
         {
-            match backend.apply_fault_hook(Response::Lane(update)) {
-                Response::Done => {}
-                response => responder.send(response),
+            for response in
+                announce_blocks(&update, size_bytes).into_iter().chain([Response::Lane(update)])
+            {
+                match backend.apply_fault_hook(response) {
+                    Response::Done => {}
+                    response => responder.send(response),
+                }
             }
         }
         if backlog.is_over_limit(Instant::now()) {
@@ -88,6 +92,18 @@ pub async fn serve_subscription(
             ));
         }
     }
+}
+
+/// Returns the response that precedes large blocks, from which a client predicts its results' size.
+fn announce_blocks(update: &LaneUpdate, size_bytes: usize) -> Option<Response> {
+    let &LaneUpdate { request, lane, event: LaneEvent::Blocks(ref blocks) } = update else {
+        return None;
+    };
+    (size_bytes >= LARGE_BLOCKS_BYTES).then(|| Response::NextBlocks {
+        request,
+        lane,
+        size: BlocksSize::new(blocks, size_bytes),
+    })
 }
 
 impl<'a> Backlog<'a> {
@@ -105,13 +121,13 @@ impl<'a> Backlog<'a> {
         }
     }
 
-    fn pop_update(&mut self) -> Option<LaneUpdate> {
+    fn pop_update(&mut self) -> Option<(LaneUpdate, usize)> {
         let mut queue = self.queues.pop_front()?;
         let (update, _, size_bytes) = queue.pop_front()?;
         self.queues.extend((!queue.is_empty()).then_some(queue));
         self.size_bytes -= size_bytes;
         self.total_bytes.fetch_sub(size_bytes, Relaxed);
-        Some(update)
+        Some((update, size_bytes))
     }
 
     fn is_over_limit(&self, now: Instant) -> bool {
@@ -130,7 +146,7 @@ impl Drop for Backlog<'_> {
 #[cfg(test)]
 mod tests {
     use vfq_core::round::{Lane, LaneId, RoundId};
-    use vfq_protocol::rounds::{LaneEvent, LaneStatus};
+    use vfq_protocol::rounds::LaneStatus;
 
     use super::*;
 
@@ -150,7 +166,8 @@ mod tests {
         for (index, request) in (0..).zip([1, 1, 1, 2, 2]) {
             backlog.push_update(build_update(request, index), Instant::now());
         }
-        let order = std::iter::from_fn(|| backlog.pop_update()).map(|update| update.lane.round.0);
+        let order =
+            std::iter::from_fn(|| backlog.pop_update()).map(|(update, _)| update.lane.round.0);
         assert_eq!(Vec::from_iter(order), [0, 3, 1, 4, 2]);
         assert_eq!(total_bytes.load(Relaxed), 0);
     }

@@ -22,7 +22,7 @@ use vfq_core::hash::Hash;
 use vfq_core::ids::{OwnerId, PinId};
 use vfq_core::keys::{PublicKey, Signed};
 use vfq_core::merkle::{Frontier, LogHasher};
-use vfq_core::round::{Lane, ResultBlocks, Round, RoundId, RoundRequest, SubscriptionId};
+use vfq_core::round::{Lane, LaneId, ResultBlocks, Round, RoundId, RoundRequest, SubscriptionId};
 use vfq_core::state::StateDelta;
 use vfq_core::sync::{Nonce, PrefixProof, Receipt, SealedCheckpoint, StateUpdate, SyncScope};
 use vfq_replica::{Rejection, Replica};
@@ -238,6 +238,15 @@ pub enum Response {
     PinnedState(Box<StateDelta>),
     /// The leader's answer to [`Request::QueueScans`].
     Admission(rounds::Admission),
+    /// To a subscription: the size of the large blocks in the next [`Self::Lane`].
+    NextBlocks {
+        /// The digest of the request.
+        request: Hash,
+        /// The round and the lane.
+        lane: LaneId,
+        /// The size.
+        size: rounds::BlocksSize,
+    },
     /// The next leaves of the log.
     LeafHashes {
         /// In the first response, the frontier of the log before `hashes`.

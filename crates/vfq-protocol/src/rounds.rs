@@ -38,6 +38,8 @@ pub const MAX_CELL_BYTES: usize =
 /// The most bytes of replies in one entry, unless it has only one. Further replies go into further
 /// entries, so this also bounds the blocks of one [`LaneUpdate`].
 pub const MAX_ENTRY_BYTES: usize = 4 << 20;
+/// A coordinator announces an update with blocks of at least this size before it sends it.
+pub const LARGE_BLOCKS_BYTES: usize = 64 << 10;
 /// The most bytes of openings in one response.
 pub const MAX_OPENINGS_BYTES: usize = 32 << 20;
 
@@ -150,6 +152,22 @@ pub struct LaneUpdate {
     pub lane: LaneId,
     /// The content.
     pub event: LaneEvent,
+}
+
+/// The size of some blocks of one request.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlocksSize {
+    /// The bytes of their updates.
+    pub size_bytes: u64,
+    /// The number of owners in their entries.
+    pub owner_count: u32,
+}
+
+impl BlocksSize {
+    /// Describes `blocks`, whose update has `size_bytes`.
+    pub fn new(blocks: &EntryBlocks, size_bytes: usize) -> Self {
+        Self { size_bytes: size_bytes as u64, owner_count: blocks.owners.iter().count() as u32 }
+    }
 }
 
 /// The content of a [`LaneUpdate`]. Nothing in it is verified.

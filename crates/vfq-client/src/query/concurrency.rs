@@ -1,30 +1,148 @@
-//! Limits the queries that a session has in rounds, so that their results arrive while they are
-//! fresh. The rest of a batch waits here in order. Only the registry's leader refuses queries.
+//! Limits the queries that a session has in rounds to those that its link and its cores finish
+//! while they are fresh. The others wait here unsent, or the [`Backlog`] refuses them.
+//!
+//! Each class of result sizes has its own window, so a query never waits for a much larger one.
 
-use tokio::sync::{Semaphore, SemaphorePermit};
+use std::sync::Arc;
+use std::time::Duration;
 
-/// The expected results of the small queries, and again of the large ones. They arrive within
-/// their freshness at 7 Mbit/s.
-const MAX_RESULT_BYTES: u32 = 8 << 20;
-/// Bounds the number of small queries at 64.
-const MIN_QUERY_BYTES: u32 = MAX_RESULT_BYTES / 64;
-/// Larger queries wait in a separate queue, so that they delay no small one.
-const MAX_SMALL_QUERY_BYTES: u32 = MAX_RESULT_BYTES / 4;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio_util::task::TaskTracker;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
-/// The free bytes for small and for large queries.
-pub(crate) struct ConcurrencyLimit([Semaphore; 2]);
+use super::backlog::Backlog;
+use super::subscriptions::BulkSubscriptions;
+use crate::QueryError;
+
+/// The most estimated bytes of results in one window.
+const WINDOW_BYTES: u32 = 8 << 20;
+/// Bounds the number of queries in a window at 64.
+const MIN_QUERY_BYTES: u32 = WINDOW_BYTES / 64;
+/// The most link time, or processor time, that the queries of one window take. All four windows
+/// together then fit into the freshness of a checkpoint.
+const WINDOW_TIME: Duration = Duration::from_secs(2);
+/// The greatest estimate of each class, and whether its results use separate connections.
+const SIZE_CLASSES: [(u64, bool); 4] =
+    [(MIN_QUERY_BYTES as u64, false), (1 << 20, false), (8 << 20, true), (u64::MAX, true)];
+
+pub(crate) struct ConcurrencyLimit {
+    classes: [SizeClass; SIZE_CLASSES.len()],
+    queries: TaskTracker,
+}
+
+pub(super) struct SizeClass {
+    max_bytes: u64,
+    pub bulk_subscriptions: Option<BulkSubscriptions>,
+    backlog: Backlog,
+    /// Only the oldest waiter holds this, so its charge follows the latest `cost_factor`.
+    queue: tokio::sync::Mutex<()>,
+    window: Arc<Semaphore>,
+    /// The recent ratio of a query's share of [`WINDOW_TIME`] to its share of [`WINDOW_BYTES`]. A slow
+    /// link, busy cores and low estimates all raise it.
+    cost_factor: Arc<Mutex<f64>>,
+}
+
+/// A query's share of its window.
+pub(super) struct Permit {
+    _share: OwnedSemaphorePermit,
+    estimated_bytes: f64,
+    cost_factor: Arc<Mutex<f64>>,
+    /// The time that the results have taken of the link.
+    pub link_time: Duration,
+    /// The time that their verification and evaluation have taken.
+    pub processing_time: Duration,
+}
 
 impl Default for ConcurrencyLimit {
     fn default() -> Self {
-        Self([MAX_RESULT_BYTES as usize; 2].map(Semaphore::new))
+        let classes = SIZE_CLASSES.map(|(max_bytes, is_bulk)| SizeClass {
+            max_bytes,
+            bulk_subscriptions: is_bulk.then(BulkSubscriptions::default),
+            backlog: Backlog::default(),
+            queue: tokio::sync::Mutex::default(),
+            window: Arc::new(Semaphore::new(WINDOW_BYTES as usize)),
+            cost_factor: Arc::new(Mutex::new(1.0)),
+        });
+        Self { classes, queries: TaskTracker::new() }
     }
 }
 
 impl ConcurrencyLimit {
-    /// Waits until results of `size_bytes` fit.
-    pub async fn acquire_permit(&self, size_bytes: u64) -> SemaphorePermit<'_> {
-        let size_bytes = size_bytes.clamp(MIN_QUERY_BYTES.into(), MAX_RESULT_BYTES.into()) as u32;
-        let semaphore = &self.0[usize::from(size_bytes > MAX_SMALL_QUERY_BYTES)];
-        semaphore.acquire_many(size_bytes).await.expect("the semaphore stays open")
+    /// Counts a query as unfinished until the token is dropped.
+    pub(super) fn register_query(&self) -> TaskTrackerToken {
+        self.queries.token()
+    }
+
+    pub(super) fn find_class(&self, estimated_bytes: u64) -> &SizeClass {
+        let class = self.classes.iter().find(|class| estimated_bytes <= class.max_bytes);
+        class.expect("the last class has no bound")
+    }
+
+    /// Waits until results of `estimated_bytes` fit into the window of their class.
+    pub(super) async fn acquire_permit(&self, estimated_bytes: u64) -> Result<Permit, QueryError> {
+        let class = self.find_class(estimated_bytes);
+        let estimated_bytes = estimated_bytes.max(MIN_QUERY_BYTES.into()) as f64;
+        let admission = async {
+            let _turn = class.queue.lock().await;
+            let charge = (estimated_bytes * *class.cost_factor.lock()).min(WINDOW_BYTES.into());
+            class.window.clone().acquire_many_owned(charge as u32).await
+        };
+        let share = class.backlog.wait_for_admission(self.queries.len(), admission).await?;
+        Ok(Permit {
+            _share: share.expect("the semaphore stays open"),
+            estimated_bytes,
+            cost_factor: class.cost_factor.clone(),
+            link_time: Duration::ZERO,
+            processing_time: Duration::ZERO,
+        })
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        // A query without results says nothing about their cost.
+        if !self.link_time.is_zero() {
+            let share = self.link_time.max(self.processing_time).div_duration_f64(WINDOW_TIME);
+            let sample = share.min(1.0) * f64::from(WINDOW_BYTES) / self.estimated_bytes;
+            let mut cost_factor = self.cost_factor.lock();
+            *cost_factor = cost_factor.midpoint(sample).max(1.0);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    fn fill_window(limit: &ConcurrencyLimit, estimated_bytes: u64) -> Vec<Permit> {
+        let acquire_permit = || tokio::task::unconstrained(limit.acquire_permit(estimated_bytes));
+        std::iter::from_fn(|| acquire_permit().now_or_never().map(Result::unwrap)).collect()
+    }
+
+    #[tokio::test]
+    async fn full_windows_of_larger_results_delay_no_smaller_one() {
+        let limit = ConcurrencyLimit::default();
+        let windows = [100 << 20, 2 << 20, 1 << 20, 100].map(|bytes| fill_window(&limit, bytes));
+        assert_eq!(windows.map(|permits| permits.len()), [1, 4, 8, 64]);
+    }
+
+    #[tokio::test]
+    async fn window_shrinks_for_a_slow_link_or_busy_cores_and_recovers() {
+        for is_link_slow in [true, false] {
+            let limit = ConcurrencyLimit::default();
+            let run_window = |time_ms| {
+                let mut permits = fill_window(&limit, 512 << 10);
+                for permit in &mut permits {
+                    let times = [Duration::from_millis(time_ms), Duration::from_millis(1)];
+                    permit.link_time = times[usize::from(!is_link_slow)];
+                    permit.processing_time = times[usize::from(is_link_slow)];
+                }
+                permits.len()
+            };
+            assert_eq!([500, 500, 1, 1].map(run_window), [16, 4, 4, 16]);
+        }
     }
 }

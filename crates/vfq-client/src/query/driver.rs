@@ -1,25 +1,34 @@
 //! Connects a [`QueryMachine`] to the session's links, history and clock.
 
 use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, OptionFuture, join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use vfq_core::hash::Hash;
 use vfq_core::keys::PublicKey;
 use vfq_core::round::RoundId;
-use vfq_protocol::rounds::{OpeningsRequest, OwnerOpening, RetryRequest};
+use vfq_protocol::rounds::{
+    BlocksSize, LARGE_BLOCKS_BYTES, LaneEvent, LaneUpdate, OpeningsRequest, OwnerOpening,
+    RetryRequest,
+};
 use vfq_protocol::{Request, Response};
 use vfq_verify::VerifiedState;
 use vfq_verify::answer::AnswerVerifier;
 use vfq_verify::results::VerifiedRound;
 
+use super::MAX_CHECKPOINT_AGE;
+use super::concurrency::Permit;
+use super::forecast::{Forecast, Round};
 use super::machine::{Action, Analyst, MIN_SILENCE_TIMEOUT, PairKeys, QueryMachine, QueryPlan};
-use super::subscriptions::{Notice, NoticeSender, Registration};
+use super::subscriptions::{Lease, Notice, NoticeSender, Registration, Subscriptions};
+use crate::blocking::run_blocking;
 use crate::clock::measure_cpu_time;
 use crate::synchronizer::TimedState;
 use crate::{AnswerStats, QueryError, Session};
@@ -36,6 +45,8 @@ pub(super) struct Contributions {
     pub first_state: VerifiedState,
     /// Each makes coordinators retain a round's openings until it is dropped.
     pub renewals: Vec<AbortOnDropHandle<()>>,
+    /// The query's share of the session's cores, which also covers the evaluation of its tables.
+    pub permit: Option<Permit>,
 }
 
 /// Receives the state and the verifier of a round at its start, and as its results arrive.
@@ -61,7 +72,13 @@ type Calls<'a, T> = FuturesUnordered<BoxFuture<'a, T>>;
 
 struct Driver<'a> {
     session: &'a Session,
-    machine: QueryMachine,
+    subscriptions: &'a Subscriptions,
+    /// Shared only with the blocking thread that verifies large blocks, while the driver waits.
+    machine: Arc<Mutex<QueryMachine>>,
+    permit: Permit,
+    forecast: Forecast,
+    /// The results at a pin need not arrive within one round.
+    is_pinned: bool,
     stats: &'a mut AnswerStats,
     on_round: RoundCallback<'a>,
     sender: NoticeSender,
@@ -89,17 +106,22 @@ impl Session {
     ) -> Result<Contributions, QueryError> {
         let join_start = Some(Instant::now());
         self.prepare_queries().await;
-        let _permit = self.concurrency_limit().acquire_permit(plan.result_bytes).await;
+        let permit = self.concurrency_limit().acquire_permit(plan.result_bytes).await?;
+        let class = self.concurrency_limit().find_class(plan.result_bytes);
+        let mut lease = Lease::new(&self.subscriptions(), class.bulk_subscriptions.as_ref());
+        let subscriptions = &*lease.subscriptions;
+        subscriptions.follow_table(&self.synchronizer().coordinators);
         let state = self.get_recent_timed_state().await?.state;
         let _operation = self.synchronizer().start_operation();
         let analyst = Analyst {
             key: self.key().clone(),
-            subscription: self.subscriptions().get_id(),
+            subscription: subscriptions.get_id(),
             seed: rand::random(),
             join_timeout: self.synchronizer().timeout,
         };
-        let mut machine = QueryMachine::new(Instant::now().into_std(), analyst, plan, state);
-        for coordinator in self.subscriptions().list_down_coordinators() {
+        let (start, is_pinned) = (Instant::now().into_std(), plan.get_pin().is_some());
+        let mut machine = QueryMachine::new(start, analyst, plan, state);
+        for coordinator in subscriptions.list_down_coordinators() {
             machine.handle_connection(&coordinator, true);
         }
         let (sender, notices) = mpsc::unbounded_channel();
@@ -108,7 +130,11 @@ impl Session {
         let session = self;
         let driver = Driver {
             session,
-            machine,
+            subscriptions,
+            machine: Arc::new(machine.into()),
+            permit,
+            forecast: Forecast::new(start),
+            is_pinned,
             stats,
             on_round,
             sender,
@@ -121,7 +147,10 @@ impl Session {
             adopted,
             retry_times,
         };
-        driver.run(notices).await
+        let contributions = driver.run(notices).await?;
+        lease.is_drained =
+            self.synchronizer().get_age(&contributions.timed_state) < MAX_CHECKPOINT_AGE;
+        Ok(contributions)
     }
 
     pub(crate) async fn renew_openings(self, round: RoundId) {
@@ -149,7 +178,8 @@ impl Driver<'_> {
             }
             self.report_round();
             let (deadline, _) =
-                self.machine.poll_timeout().expect("an unfinished query has a timer");
+                self.machine.lock().poll_timeout().expect("an unfinished query has a timer");
+            let deadline = deadline.min(self.forecast.get_next_sample_time());
             tokio::select! {
                 biased;
                 Some(result) = OptionFuture::from(self.history_checks.front_mut()) => {
@@ -160,18 +190,22 @@ impl Driver<'_> {
                     self.handle_join(&coordinator, &digest, result)?;
                 }
                 Some((coordinator, reply)) = self.calls.next() => self.handle_reply(&coordinator, reply),
-                Some(notice) = notices.recv() => self.handle_notice(notice),
+                Some(notice) = notices.recv() => self.handle_notice(notice).await?,
                 () = sleep_until(deadline.into()) => {}
             }
             // No timer expires while an update that has arrived is unread.
             for _ in 0..notices.len() {
-                notices.try_recv().into_iter().for_each(|notice| self.handle_notice(notice));
+                if let Ok(notice) = notices.try_recv() {
+                    self.handle_notice(notice).await?;
+                }
             }
+            self.check_forecast()?;
         }
     }
 
     fn report_round(&mut self) {
-        if let Some((round, verifier)) = self.adopted.last().zip(self.machine.get_verifier()) {
+        if let Some((round, verifier)) = self.adopted.last().zip(self.machine.lock().get_verifier())
+        {
             (self.on_round)(&round.state, verifier);
         }
     }
@@ -181,7 +215,7 @@ impl Driver<'_> {
         call: impl FnOnce(&mut QueryMachine, std::time::Instant) -> T,
     ) -> T {
         let now = Instant::now().into_std();
-        measure_cpu_time(&mut self.stats.verify_cpu_time, || call(&mut self.machine, now))
+        measure_cpu_time(&mut self.stats.verify_cpu_time, || call(&mut self.machine.lock(), now))
     }
 
     /// Returns the machine's result if `action` is its last.
@@ -190,6 +224,7 @@ impl Driver<'_> {
         action: Action,
     ) -> Option<Result<Box<AnswerVerifier>, QueryError>> {
         let (session, synchronizer) = (self.session, self.session.synchronizer());
+        let subscriptions = self.subscriptions;
         let find_link = move |coordinator: PublicKey| {
             let link = synchronizer.coordinators.get_table().find_link(&coordinator).cloned();
             link.ok_or_else(|| QueryError::Unavailable("the coordinator is revoked".into()))
@@ -199,10 +234,12 @@ impl Driver<'_> {
         }
         match action {
             Action::Join { coordinator, backup, digest, request } => {
+                if let Err(error) = self.forecast.check_repeat(Instant::now().into_std()) {
+                    return Some(Err(error));
+                }
                 self.join_start.get_or_insert_with(Instant::now);
                 let sent = self.requests.entry(digest).or_insert_with(|| {
-                    let registration =
-                        session.subscriptions().register_request(digest, self.sender.clone());
+                    let registration = subscriptions.register_request(digest, self.sender.clone());
                     SentRequest {
                         _registration: registration,
                         known: session.state(),
@@ -233,10 +270,11 @@ impl Driver<'_> {
                 let (timed_state, known) =
                     self.received.take().expect("the machine has got a round");
                 self.adopted.push(timed_state.clone());
+                self.start_forecast(&timed_state);
                 self.report_round();
                 self.history_checks.push_back(Box::pin(async move {
                     synchronizer.adopt_timed_state(&timed_state, Some(&known)).await?;
-                    session.subscriptions().follow_table(&synchronizer.coordinators.get_table());
+                    subscriptions.follow_table(&synchronizer.coordinators);
                     Ok(())
                 }));
             }
@@ -285,6 +323,7 @@ impl Driver<'_> {
         mut self,
         result: Result<Box<AnswerVerifier>, QueryError>,
     ) -> Result<Contributions, QueryError> {
+        self.permit.link_time = self.forecast.compute_link_time();
         for check in self.history_checks {
             check.await?;
         }
@@ -296,8 +335,8 @@ impl Driver<'_> {
             let coordinator = peer.link.endpoint().public_key;
             if let Some(time) = self.retry_times.get(&coordinator)
                 && time.elapsed() >= MIN_SILENCE_TIMEOUT
-                && !peer.link.is_receiving()
-                && self.session.subscriptions().record_silence(coordinator, time.into_std())
+                && !self.subscriptions.is_receiving(&coordinator)
+                && self.subscriptions.record_silence(coordinator, time.into_std())
             {
                 peer.demote();
             }
@@ -311,7 +350,8 @@ impl Driver<'_> {
         let round = RoundId::from_checkpoint_size(timed_state.state.tree_size());
         let renewal =
             AbortOnDropHandle::new(tokio::spawn(self.session.clone().renew_openings(round)));
-        Ok(Contributions { verifier, timed_state, first_state, renewals: vec![renewal] })
+        let (renewals, permit) = (vec![renewal], Some(self.permit));
+        Ok(Contributions { verifier, timed_state, first_state, renewals, permit })
     }
 
     /// Fails if the session must stop. Any other error concerns only `coordinator`.
@@ -348,27 +388,87 @@ impl Driver<'_> {
         });
     }
 
-    fn handle_notice(&mut self, (coordinator, notice): (PublicKey, Notice)) {
+    async fn handle_notice(
+        &mut self,
+        (coordinator, notice): (PublicKey, Notice),
+    ) -> Result<(), QueryError> {
         match notice {
             Notice::Update(update, size_bytes) => {
-                self.stats.answer_bytes += size_bytes as u64;
-                self.call_machine(|machine, now| machine.handle_update(now, &coordinator, update));
+                self.handle_update(coordinator, update, size_bytes).await;
             }
-            Notice::Down(is_down) => self.machine.handle_connection(&coordinator, is_down),
+            Notice::NextBlocks(lane, size) => {
+                let now = Instant::now().into_std();
+                self.forecast.record_blocks(now, (lane, coordinator), size, false);
+            }
+            Notice::Down(is_down) => self.machine.lock().handle_connection(&coordinator, is_down),
         }
+        self.check_forecast()
+    }
+
+    async fn handle_update(
+        &mut self,
+        coordinator: PublicKey,
+        update: LaneUpdate,
+        size_bytes: usize,
+    ) {
+        let (machine, now) = (self.machine.clone(), Instant::now().into_std());
+        if let LaneEvent::Blocks(blocks) = &update.event {
+            let size = BlocksSize::new(blocks, size_bytes);
+            self.forecast.record_blocks(now, (update.lane, coordinator), size, true);
+        }
+        let verify_update = move || {
+            let mut cpu_time = Duration::ZERO;
+            measure_cpu_time(&mut cpu_time, || {
+                machine.lock().handle_update(now, &coordinator, update)
+            });
+            cpu_time
+        };
+        // Large blocks take up to a second, for which other queries need the runtime's thread.
+        let cpu_time = match size_bytes >= LARGE_BLOCKS_BYTES {
+            true => run_blocking(verify_update).await,
+            false => verify_update(),
+        };
+        self.stats.answer_bytes += size_bytes as u64;
+        self.stats.verify_cpu_time += cpu_time;
+        self.forecast.record_update(size_bytes, cpu_time);
+        self.permit.processing_time += Instant::now().into_std() - now;
+    }
+
+    fn start_forecast(&mut self, timed_state: &TimedState) {
+        let machine = self.machine.lock();
+        let Some(verifier) = machine.get_verifier().filter(|_| !self.is_pinned) else { return };
+        let age = self.session.synchronizer().get_age(timed_state);
+        let owner_counts = verifier.round_scans().iter().map(|scan| scan.bound().targets.len());
+        self.forecast.set_round(Round {
+            id: RoundId::from_checkpoint_size(timed_state.state.tree_size()),
+            expiry: Instant::now().into_std() + MAX_CHECKPOINT_AGE.saturating_sub(age),
+            coordinator_count: timed_state.state.catalog().coordinators().count(),
+            owner_count: owner_counts.min().unwrap_or(0),
+        });
+    }
+
+    /// Samples the link if that is due, and then fails if the results cannot arrive in time.
+    fn check_forecast(&mut self) -> Result<(), QueryError> {
+        let now = Instant::now().into_std();
+        if now < self.forecast.get_next_sample_time() {
+            return Ok(());
+        }
+        self.forecast.record_sample(now, self.subscriptions.sample_links());
+        self.permit.link_time = self.forecast.compute_link_time();
+        // The estimate was too low for this link.
+        if self.forecast.is_congesting() {
+            self.session.replace_connections(self.subscriptions);
+        }
+        self.forecast.check_arrival()
     }
 
     /// Tells the machine which coordinators are sending a slow frame or the blocks of earlier rounds.
     fn report_transfers(&mut self) {
         let Some(timed_state) = self.adopted.last() else { return };
         let round = RoundId::from_checkpoint_size(timed_state.state.tree_size());
-        for peer in self.session.synchronizer().coordinators.get_table().get_enrolled_peers() {
-            let coordinator = &peer.link.endpoint().public_key;
-            let block_time = self.session.subscriptions().find_transfer_time(coordinator, round);
-            if let Some(time) = block_time.max(peer.link.get_transfer_time().map(Instant::into_std))
-            {
-                self.machine.handle_transfer(time, coordinator);
-            }
+        let mut machine = self.machine.lock();
+        for (coordinator, time) in self.subscriptions.list_transfer_times(round) {
+            machine.handle_transfer(time, &coordinator);
         }
     }
 }

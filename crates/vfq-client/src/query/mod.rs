@@ -1,8 +1,10 @@
 //! Runs a query: plans it, fetches its contributions in a new round, adds the row proofs that it
 //! needs, and accepts it if the round's checkpoint is still fresh.
 
+mod backlog;
 mod concurrency;
 mod driver;
+mod forecast;
 pub mod machine;
 mod options;
 mod pinned;
@@ -27,7 +29,7 @@ pub(crate) use self::pinned::{PendingOwners, PinnedStates};
 pub(crate) use self::planning::QueryPlan;
 pub(crate) use self::planning::require_current_format;
 use self::planning::{RefinedPlans, parse_statement};
-use self::size_limits::check_evaluation_time;
+use self::size_limits::check_result_time;
 pub(crate) use self::subscriptions::Subscriptions;
 use crate::blocking::run_blocking;
 use crate::clock::measure_cpu_time;
@@ -56,6 +58,7 @@ impl Session {
         if options.owners.is_some() && options.pin.is_none() {
             return Err(PinError::OwnersWithoutPin.into());
         }
+        let _token = self.concurrency_limit().register_query();
         let last_progress = Mutex::default();
         let mut row_proofs = RowProofs::new(self, options, &last_progress);
         let query = self.run_query(statements, options, &mut row_proofs);
@@ -94,29 +97,42 @@ impl Session {
                     self.fetch_contributions(sqls, plans, options, &mut stats, on_round).await
                 }
             };
-            let Contributions { verifier, mut timed_state, first_state, renewals: _renewals } =
-                contributions?;
-            let earliest_state = earliest_state.get_or_insert(first_state);
+            let Contributions {
+                verifier,
+                mut timed_state,
+                first_state,
+                renewals: _renewals,
+                permit,
+            } = contributions?;
+            let earliest_state = earliest_state.get_or_insert(first_state).clone();
             let initial_cpu_time = stats.verify_cpu_time;
-            let committed =
-                measure_cpu_time(&mut stats.verify_cpu_time, || verifier.into_committed());
+            let link_time = permit.as_ref().map_or(Duration::ZERO, |permit| permit.link_time);
             stats.committed_after = start.elapsed();
-            let committed = committed.require_proofs(row_proofs.get_max_unproved_share());
-            let mut committed = committed.map_err(QueryError::InvalidRequest)?;
-            committed.allow_partial_proofs();
-            committed.record_earlier_attempt(earliest_state);
             // Proofs expose a lie that prolongs a search. But appends prolong it too, and the more
             // the longer each step takes, so the steps that wait for proofs become rarer.
-            (refinement_counts.iter().filter(|(_, count)| count.is_power_of_two()))
-                .for_each(|(sql, &count)| committed.set_refinement_count(sql, count));
-            // A large table takes seconds, during which the timeout must be able to end the query.
-            let (mut committed, cpu_time) = run_blocking(move || {
-                let mut cpu_time = Duration::ZERO;
+            let mut proved_counts = refinement_counts.clone();
+            proved_counts.retain(|_, count| count.is_power_of_two());
+            let max_unproved_share = row_proofs.get_max_unproved_share();
+            let evaluate = move || {
+                let mut committed = verifier.into_committed().require_proofs(max_unproved_share)?;
+                committed.allow_partial_proofs();
+                committed.record_earlier_attempt(&earliest_state);
+                proved_counts
+                    .iter()
+                    .for_each(|(sql, &count)| committed.set_refinement_count(sql, count));
                 // The answer keeps its tables, and their errors, for `complete_answer`.
-                let _ = measure_cpu_time(&mut cpu_time, || committed.list_missing_proofs());
+                let _ = committed.list_missing_proofs();
+                Ok(committed)
+            };
+            // A large table takes seconds, during which the timeout must be able to end the query.
+            let (committed, cpu_time) = run_blocking(move || {
+                let (start, mut cpu_time) = (Instant::now(), Duration::ZERO);
+                let committed = measure_cpu_time(&mut cpu_time, evaluate);
+                permit.into_iter().for_each(|mut permit| permit.processing_time += start.elapsed());
                 (committed, cpu_time)
             })
             .await;
+            let mut committed = committed.map_err(QueryError::InvalidRequest)?;
             stats.verify_cpu_time += cpu_time;
             let result = row_proofs.complete_answer(&mut committed, &mut stats).await?;
             if let Err(AnswerError::MissingRowProof(_)) = result {
@@ -181,7 +197,7 @@ impl Session {
                 };
             }
             if stats.row_proof_count == 0 {
-                check_evaluation_time(stats.verify_cpu_time - initial_cpu_time)?;
+                check_result_time(link_time, stats.verify_cpu_time - initial_cpu_time)?;
             }
             row_proofs.record_expired_attempt()?;
         }
@@ -223,6 +239,7 @@ impl Session {
                     timed_state,
                     first_state,
                     renewals: Vec::new(),
+                    permit: None,
                 });
             }
             synchronizer.sync().await?;

@@ -137,7 +137,13 @@ impl Session {
             }
             pending.lock().clear();
             let first_state = timed_state.state.clone();
-            return Ok(Contributions { verifier, timed_state, first_state, renewals });
+            return Ok(Contributions {
+                verifier,
+                timed_state,
+                first_state,
+                renewals,
+                permit: None,
+            });
         }
     }
 

@@ -31,10 +31,16 @@ pub(super) fn check_round_request_size(scans: &[(Bytes, OwnerSet)]) -> Result<()
     check_scan_bytes(count_encoded_bytes(&scans), MAX_PROOF_BYTES)
 }
 
-/// Fails if the `cpu_time` of an attempt without row proofs is the main cause of its expiry.
-pub(super) fn check_evaluation_time(cpu_time: Duration) -> Result<(), QueryError> {
-    if cpu_time <= MAX_CHECKPOINT_AGE / 2 {
+/// Fails if the `link_time` of its results and the `cpu_time` of their evaluation are the main cause
+/// of the expiry of an attempt without row proofs.
+pub(super) fn check_result_time(link_time: Duration, cpu_time: Duration) -> Result<(), QueryError> {
+    if link_time + cpu_time <= MAX_CHECKPOINT_AGE / 2 {
         return Ok(());
+    } else if cpu_time <= MAX_CHECKPOINT_AGE / 2 {
+        return Err(QueryError::Overloaded(format!(
+            "the results take {link_time:.1?} of this link and {cpu_time:.1?} to evaluate, and were \
+             not fresh within {MAX_CHECKPOINT_AGE:?}; use fewer or coarser groups, or query at a pin"
+        )));
     }
     Err(QueryError::SizeLimit(format!(
         "this machine computes its result in {cpu_time:.1?}, by when its checkpoint is older than \
@@ -158,9 +164,15 @@ mod tests {
 
     #[test]
     fn evaluation_that_takes_most_of_an_expired_attempt_is_a_usage_error() {
-        assert!(check_evaluation_time(MAX_CHECKPOINT_AGE / 2).is_ok());
-        let error = check_evaluation_time(MAX_CHECKPOINT_AGE * 2 / 3).unwrap_err();
+        assert!(check_result_time(Duration::ZERO, MAX_CHECKPOINT_AGE / 2).is_ok());
+        let error = check_result_time(Duration::ZERO, MAX_CHECKPOINT_AGE * 2 / 3).unwrap_err();
         assert!(error.to_string().contains("pin"), "{error}");
         assert_eq!(error.kind(), ErrorKind::Usage);
+    }
+
+    #[test]
+    fn attempt_that_its_transfer_and_evaluation_have_expired_is_not_repeated() {
+        let error = check_result_time(MAX_CHECKPOINT_AGE / 2, MAX_CHECKPOINT_AGE / 3).unwrap_err();
+        assert!(matches!(error, QueryError::Overloaded(_)), "{error}");
     }
 }

@@ -1,7 +1,10 @@
 //! A session's standing subscription at each coordinator, and the routing of its updates to queries.
+//!
+//! A connection delivers bytes in order, and megabytes of them can wait in its buffers. So large
+//! results have subscriptions on connections of their own, which only share the link's rate.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -9,20 +12,25 @@ use tokio::sync::mpsc::UnboundedSender;
 use tokio_util::task::AbortOnDropHandle;
 use vfq_core::hash::Hash;
 use vfq_core::keys::PublicKey;
-use vfq_core::round::{RoundId, SubscriptionId};
-use vfq_net::Link;
-use vfq_protocol::rounds::{LaneEvent, LaneUpdate};
+use vfq_core::round::{LaneId, RoundId, SubscriptionId};
+use vfq_net::{Link, LinkStatus};
+use vfq_protocol::rounds::{BlocksSize, LaneEvent, LaneUpdate};
 use vfq_protocol::{Request, Response};
 
-use crate::coordinators::RoutingTable;
+use super::forecast::LinkSample;
+use crate::coordinators::Coordinators;
 
 /// The least time between two subscriptions at one coordinator.
 const RESUBSCRIBE_INTERVAL: Duration = Duration::from_millis(200);
+/// The connections for large results close after this time without a query.
+const BULK_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What a query learns from the subscription at one coordinator.
 pub(super) enum Notice {
     /// An update with its size on the wire in bytes.
     Update(LaneUpdate, usize),
+    /// The size of the blocks that follow.
+    NextBlocks(LaneId, BlocksSize),
     /// Whether the subscription has ended or fallen silent, and has sent nothing since.
     Down(bool),
 }
@@ -32,6 +40,20 @@ pub(super) type NoticeSender = UnboundedSender<(PublicKey, Notice)>;
 pub(crate) struct Subscriptions {
     router: Arc<Router>,
     tasks: Mutex<Vec<(Link, AbortOnDropHandle<()>)>>,
+    has_own_links: bool,
+}
+
+/// The subscriptions for one class of large results, and the task that keeps them while idle.
+#[derive(Default)]
+pub(super) struct BulkSubscriptions(Mutex<(Weak<Subscriptions>, Option<AbortOnDropHandle<()>>)>);
+
+/// One query's use of subscriptions.
+pub(super) struct Lease<'a> {
+    pub subscriptions: Arc<Subscriptions>,
+    bulk: Option<&'a BulkSubscriptions>,
+    /// Unless the query sets this, its remaining results would delay the next ones. Later queries
+    /// then get new connections, and these close with their last query.
+    pub is_drained: bool,
 }
 
 struct Router {
@@ -56,26 +78,86 @@ pub(super) struct Registration<'a>(&'a Router, Hash);
 impl Default for Subscriptions {
     fn default() -> Self {
         let router = Router { id: SubscriptionId(rand::random()), state: Mutex::default() };
-        Self { router: Arc::new(router), tasks: Mutex::default() }
+        Self { router: Arc::new(router), tasks: Mutex::default(), has_own_links: false }
+    }
+}
+
+impl<'a> Lease<'a> {
+    /// Uses `bulk`, or else the session's `standing` subscriptions.
+    pub fn new(standing: &Arc<Subscriptions>, bulk: Option<&'a BulkSubscriptions>) -> Self {
+        let subscriptions = bulk.map_or(standing.clone(), |bulk| {
+            let (current, _) = &mut *bulk.0.lock();
+            current.upgrade().unwrap_or_else(|| {
+                let opened = standing.create_successor(true);
+                *current = Arc::downgrade(&opened);
+                opened
+            })
+        });
+        Self { subscriptions, bulk, is_drained: false }
+    }
+}
+
+impl Drop for Lease<'_> {
+    fn drop(&mut self) {
+        let Some(mut bulk) = self.bulk.map(|bulk| bulk.0.lock()) else { return };
+        if bulk.0.as_ptr() != Arc::as_ptr(&self.subscriptions) {
+            return;
+        }
+        if self.is_drained {
+            let subscriptions = self.subscriptions.clone();
+            bulk.1 = Some(AbortOnDropHandle::new(tokio::spawn(async move {
+                tokio::time::sleep(BULK_IDLE_TIMEOUT).await;
+                drop(subscriptions);
+            })));
+        } else {
+            *bulk = Default::default();
+        }
     }
 }
 
 impl Subscriptions {
+    /// Returns new subscriptions, which know the coordinators that are down.
+    pub fn create_successor(&self, has_own_links: bool) -> Arc<Self> {
+        let successor = Self { has_own_links, ..Default::default() };
+        successor.router.state.lock().down_coordinators = self.list_down_coordinators();
+        successor.into()
+    }
+
     pub fn get_id(&self) -> SubscriptionId {
         self.router.id
     }
 
-    /// Subscribes at the enrolled coordinators of `table`, and ends all other subscriptions.
-    pub fn follow_table(&self, table: &RoutingTable) {
+    /// Subscribes at the enrolled `coordinators`, and ends all other subscriptions.
+    pub fn follow_table(&self, coordinators: &Coordinators) {
+        let table = coordinators.get_table();
         let links = table.get_enrolled_peers().iter().map(|peer| &peer.link);
         let mut tasks = self.tasks.lock();
         tasks.retain(|(link, _)| links.clone().any(|other| other.endpoint() == link.endpoint()));
         for link in links {
             if tasks.iter().all(|(other, _)| other.endpoint() != link.endpoint()) {
+                let link = match self.has_own_links {
+                    true => coordinators.open_link(link.endpoint().clone()),
+                    false => link.clone(),
+                };
                 let task = tokio::spawn(self.router.clone().run_subscription(link.clone()));
-                tasks.push((link.clone(), AbortOnDropHandle::new(task)));
+                tasks.push((link, AbortOnDropHandle::new(task)));
             }
         }
+    }
+
+    /// Returns whether a slow frame is arriving from `coordinator`.
+    pub(super) fn is_receiving(&self, coordinator: &PublicKey) -> bool {
+        let is_match = |link: &Link| link.endpoint().public_key == *coordinator;
+        self.tasks.lock().iter().any(|(link, _)| is_match(link) && link.is_receiving())
+    }
+
+    pub(super) fn sample_links(&self) -> LinkSample {
+        let (tasks, mut received_bytes, mut busy_count) = (self.tasks.lock(), 0, 0);
+        for progress in tasks.iter().map(|(link, _)| link.get_receive_progress()) {
+            received_bytes += progress.received_bytes;
+            busy_count += usize::from(progress.has_partial_frame);
+        }
+        LinkSample { received_bytes, is_saturated: 2 * busy_count > tasks.len() }
     }
 
     /// Sends `sender` the updates for the request with `digest`, which must not have been sent yet.
@@ -104,20 +186,25 @@ impl Subscriptions {
         is_silent
     }
 
-    /// Returns when `coordinator` last sent blocks, if the updates for `round` may follow them.
-    pub(super) fn find_transfer_time(
-        &self,
-        coordinator: &PublicKey,
-        round: RoundId,
-    ) -> Option<Instant> {
-        let last_blocks = *self.router.state.lock().last_blocks.get(coordinator)?;
-        (last_blocks.0 <= round).then_some(last_blocks.1)
+    /// Returns when each coordinator was last sending a slow frame, or blocks that the updates for
+    /// `round` may follow.
+    pub(super) fn list_transfer_times(&self, round: RoundId) -> Vec<(PublicKey, Instant)> {
+        let (tasks, state) = (self.tasks.lock(), self.router.state.lock());
+        let times = tasks.iter().filter_map(|(link, _)| {
+            let coordinator = link.endpoint().public_key;
+            let last_blocks = state.last_blocks.get(&coordinator).filter(|last| last.0 <= round);
+            let frame_time = link.get_transfer_time().map(tokio::time::Instant::into_std);
+            Some((coordinator, last_blocks.map(|last| last.1).max(frame_time)?))
+        });
+        times.collect()
     }
 }
 
 impl Router {
     async fn run_subscription(self: Arc<Self>, link: Link) {
         let coordinator = link.endpoint().public_key;
+        // The coordinator can have updates for a request that is sent while the link connects.
+        let _ = link.watch_status().wait_for(|status| *status != LinkStatus::Connecting).await;
         loop {
             let start = tokio::time::Instant::now();
             let replayed_requests = self.state.lock().queries.keys().copied().collect();
@@ -129,6 +216,11 @@ impl Router {
                 earlier_bytes += size_bytes;
                 match response {
                     Response::Lane(update) => self.route_update(coordinator, update, size_bytes),
+                    Response::NextBlocks { request, lane, size } => {
+                        if let Some(sender) = self.state.lock().queries.get(&request) {
+                            let _ = sender.send((coordinator, Notice::NextBlocks(lane, size)));
+                        }
+                    }
                     _ => self.state.lock().set_down(coordinator, false),
                 }
             }
@@ -172,7 +264,7 @@ impl Drop for Registration<'_> {
 
 #[cfg(test)]
 mod tests {
-    use vfq_core::round::{Lane, LaneId};
+    use vfq_core::round::Lane;
 
     use super::*;
 

@@ -2,9 +2,11 @@
 
 use std::convert::Infallible;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -20,7 +22,7 @@ use vfq_protocol::{ClientMessage, OwnerMessage, Request, RequestId, ServerMessag
 
 use super::answers::LaneQueue;
 use super::stream::{Command, ResponseSink};
-use super::{LinkError, LinkOptions, LinkStatus};
+use super::{LinkError, LinkOptions, LinkStatus, ReceiveProgress};
 use crate::connection::{ConnectError, Connection, Endpoint, connect_to_any_key};
 use crate::frame::{FrameError, FrameWriter};
 use crate::request_parts::{UPLOAD_PART_BYTES, UploadQueue};
@@ -34,6 +36,7 @@ pub struct Driver {
     pub additional_keys: watch::Sender<Vec<PublicKey>>,
     pub is_receiving: watch::Sender<bool>,
     pub transfer_time: watch::Sender<Option<Instant>>,
+    pub receive_progress: Arc<Mutex<ReceiveProgress>>,
     endpoint: Endpoint,
     options: LinkOptions,
     commands: mpsc::UnboundedReceiver<Command>,
@@ -59,6 +62,7 @@ impl Driver {
             additional_keys: watch::Sender::default(),
             is_receiving: watch::Sender::default(),
             transfer_time: watch::Sender::default(),
+            receive_progress: Arc::default(),
             endpoint,
             options,
             commands,
@@ -93,6 +97,7 @@ impl Driver {
                     self.uploads = UploadQueue::default();
                     [self.fast_lane, self.slow_lane] = Lane::ALL.map(LaneQueue::new);
                     self.is_receiving.send_replace(false);
+                    self.receive_progress.lock().has_partial_frame = false;
                     if start_time.elapsed() > MAX_RECONNECT_DELAY {
                         reconnect_delay = MIN_RECONNECT_DELAY;
                     }
@@ -169,6 +174,7 @@ impl Driver {
         self.state_changes.send_replace(u64::MAX);
         let mut heartbeat = Heartbeat::default();
         let mut frame_start_time = None;
+        let mut complete_bytes = self.receive_progress.lock().received_bytes;
         let mut timer = pin!(sleep(BUSY_PING_INTERVAL));
         loop {
             // Leaving commands queued keeps their slots, which refuses further requests.
@@ -205,7 +211,13 @@ impl Driver {
                 }
                 () = std::future::ready(()), if can_upload => {}
                 frame = reader.read_frame_part(MAX_SERVER_FRAME_BYTES) => {
-                    if let Some(frame) = frame? {
+                    let frame = frame?;
+                    complete_bytes += frame.as_ref().map_or(0, |frame| frame.len() as u64);
+                    *self.receive_progress.lock() = ReceiveProgress {
+                        received_bytes: complete_bytes + reader.count_buffered_bytes() as u64,
+                        has_partial_frame: frame.is_none(),
+                    };
+                    if let Some(frame) = frame {
                         frame_start_time = None;
                         self.handle_frame(&frame, &mut writer)?;
                     } else if frame_start_time.get_or_insert_with(Instant::now).elapsed() >= MIN_TRANSFER_TIME {

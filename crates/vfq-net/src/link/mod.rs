@@ -14,6 +14,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
@@ -95,6 +96,15 @@ pub enum LinkStatus {
     Disconnected(LinkError),
 }
 
+/// What a link has received.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct ReceiveProgress {
+    /// The size of all frames so far, with the part of an incomplete one.
+    pub received_bytes: u64,
+    /// Whether a frame is incomplete.
+    pub has_partial_frame: bool,
+}
+
 /// The reason that a request has no result.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum LinkError {
@@ -136,6 +146,7 @@ struct Shared {
     additional_keys: watch::Sender<Vec<PublicKey>>,
     is_receiving: watch::Receiver<bool>,
     transfer_time: watch::Receiver<Option<tokio::time::Instant>>,
+    receive_progress: Arc<Mutex<ReceiveProgress>>,
     #[cfg_attr(not(feature = "simulation"), expect(dead_code, reason = "its drop ends the task"))]
     is_stalled: watch::Sender<bool>,
     _driver: AbortOnDropHandle<()>,
@@ -164,6 +175,7 @@ impl Link {
             additional_keys: driver.additional_keys.clone(),
             is_receiving: driver.is_receiving.subscribe(),
             transfer_time: driver.transfer_time.subscribe(),
+            receive_progress: driver.receive_progress.clone(),
             is_stalled,
             _driver: AbortOnDropHandle::new(tokio::spawn(driver.run(key, stall_receiver))),
         }))
@@ -187,6 +199,11 @@ impl Link {
     /// Returns when bytes of a slowly arriving frame were last received.
     pub fn get_transfer_time(&self) -> Option<tokio::time::Instant> {
         *self.0.transfer_time.borrow()
+    }
+
+    /// Returns what has arrived so far.
+    pub fn get_receive_progress(&self) -> ReceiveProgress {
+        *self.0.receive_progress.lock()
     }
 
     /// Returns a receiver of the connection's state.

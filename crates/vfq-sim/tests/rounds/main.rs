@@ -7,6 +7,7 @@ mod faults;
 mod finalization;
 mod forks;
 mod isolation;
+mod large_results;
 mod limits;
 mod owners;
 mod pins;

@@ -231,8 +231,8 @@ impl Attempt {
             return Outcome::repeat(message, 1);
         } else if now >= self.expiry {
             let message = format!(
-                "the results did not arrive within {MAX_CHECKPOINT_AGE:?} of their round: use fewer \
-                 or coarser groups"
+                "the results did not arrive within {MAX_CHECKPOINT_AGE:?} of their round: a \
+                 coordinator, an owner or this link is slow; retry"
             );
             return Outcome::repeat(message, 1);
         }

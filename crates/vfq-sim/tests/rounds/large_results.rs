@@ -1,0 +1,77 @@
+//! A session whose results are large for its link.
+
+use std::time::Duration;
+
+use futures::future::select_all;
+use tokio::time::sleep;
+use vfq_client::{QueryError, Session, SessionOptions};
+use vfq_net::LinkShape;
+use vfq_sim::cluster::ClusterSettings;
+
+use crate::{Network, OWNER_COUNT, SQL, skip_row_proofs};
+
+const ROW_COUNT: u64 = 150_000;
+/// Each result has over 1 MB. The second is estimated below 1 MiB, and so starts on the session's
+/// standing connection.
+const LARGE_STATEMENTS: [&str; 2] = [
+    "SELECT service_date, drug_code, COUNT(*), SUM(days_supply) FROM records GROUP BY ALL",
+    "SELECT diagnosis_code, age, sex, DATE_TRUNC('year', service_date), COUNT(*) FROM records GROUP BY ALL",
+];
+
+async fn start_network() -> Network {
+    let mut settings =
+        ClusterSettings { coordinator_count: 1, ..ClusterSettings::for_tests(OWNER_COUNT) };
+    (settings.dataset.min_rows, settings.dataset.max_rows) = (ROW_COUNT, ROW_COUNT);
+    Network::start(settings).await
+}
+
+/// Returns a session on whose link the result of `sql` takes `seconds`.
+async fn connect_slow_session(network: &Network, sql: &str, seconds: u64) -> Session {
+    let answer = network.session.query(sql, &skip_row_proofs(1.0)).await.unwrap();
+    let size_bytes = answer.stats.answer_bytes;
+    assert!(size_bytes > 1_000_000, "{sql} has only {size_bytes} bytes");
+    network.probe.evaluations.send_replace(Vec::new());
+    let link_shape = Some(LinkShape::new(Duration::ZERO, None, Some(8 * size_bytes / seconds)));
+    let options = SessionOptions { link_shape, ..Default::default() };
+    Session::connect_with(&network.cluster.directory.get_analyst_config(1), options).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn counts_overtake_a_large_result_of_their_session() {
+    let (network, options) = (start_network().await, skip_row_proofs(1.0));
+    for sql in LARGE_STATEMENTS {
+        let session = connect_slow_session(&network, sql, 5).await;
+        let run_counts = async {
+            let mut evaluations = network.probe.evaluations.subscribe();
+            evaluations.wait_for(|all| all.len() >= OWNER_COUNT as usize).await.unwrap();
+            let run_count = async |step: u64| {
+                sleep(Duration::from_millis(500 * step)).await;
+                session.query(SQL, &options).await.unwrap();
+            };
+            select_all((1..6).map(run_count).map(Box::pin)).await;
+            // A count that has waited for the large result could still be verified before it.
+            sleep(Duration::from_millis(500)).await;
+        };
+        let mut large_query = std::pin::pin!(session.query(sql, &options));
+        tokio::select! {
+            () = run_counts => {}
+            _ = &mut large_query => panic!("the counts have waited for {sql}"),
+        }
+        assert_eq!(large_query.await.unwrap().stats.round_count, 1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn result_that_cannot_arrive_in_time_is_refused_after_one_request() {
+    let (network, options) = (start_network().await, skip_row_proofs(1.0));
+    for sql in LARGE_STATEMENTS {
+        let session = connect_slow_session(&network, sql, 16).await;
+        let start = tokio::time::Instant::now();
+        let error = session.query(sql, &options).await.map(drop).unwrap_err();
+        assert!(matches!(error, QueryError::Overloaded(_)), "{error}");
+        assert!(error.to_string().contains("of which this link receives"), "{error}");
+        assert!(start.elapsed() < vfq_client::MAX_CHECKPOINT_AGE);
+        assert_eq!(network.probe.evaluations.borrow().len(), OWNER_COUNT as usize);
+        assert_eq!(session.query(SQL, &options).await.unwrap().stats.round_count, 1);
+    }
+}
