@@ -38,6 +38,8 @@ use crate::{Answer, AnswerStats, PinError, QueryError, Session};
 
 /// Only this many refinements can remove boundaries, so that a search ends even while rows change.
 const MAX_PRUNING_REFINEMENTS: usize = 12;
+/// The time that is left for an accepted answer to reach its user.
+const DELIVERY_TIME: Duration = Duration::from_millis(500);
 
 impl Session {
     /// Returns the verified answer to one SQL statement.
@@ -186,7 +188,9 @@ impl Session {
             // This is the moment of acceptance. In a new attempt, the row proofs so far still prove
             // unchanged roots, and bound the contributions of the others.
             synchronizer.check_history()?;
-            if synchronizer.get_age(&timed_state) <= MAX_CHECKPOINT_AGE {
+            if synchronizer.get_age(&timed_state).saturating_add(DELIVERY_TIME)
+                <= MAX_CHECKPOINT_AGE
+            {
                 stats.latency = start.elapsed();
                 return match result {
                     Ok(verified) => Ok(Answer::new(verified, stats, self.key())),

@@ -29,7 +29,8 @@ pub async fn fork_around<T>(network: &MockNetwork, connect: impl Future<Output =
 async fn accepts_a_checkpoint_at_the_age_limit() {
     let network = MockNetwork::start();
     let session = network.connect().await;
-    network.lock().before_next_proof = Some(|backend| backend.clock.advance(MAX_CHECKPOINT_AGE));
+    network.lock().before_next_proof =
+        Some(|backend| backend.clock.advance(Duration::from_millis(9_500)));
     let answer = session.query(COUNT_ALL, &require_coverage(1.0)).await.unwrap();
     assert_eq!(answer.stats.round_count, 1);
 }
@@ -39,7 +40,7 @@ async fn repeats_a_round_whose_results_arrive_after_the_age_limit() {
     let network = MockNetwork::start();
     let session = network.connect().await;
     network.lock().before_next_proof = Some(|backend| {
-        backend.clock.advance(MAX_CHECKPOINT_AGE + Duration::from_millis(1));
+        backend.clock.advance(Duration::from_millis(9_501));
         backend.set_rows(5, 1_000);
     });
     let answer = session.query(COUNT_ALL, &require_coverage(1.0)).await.unwrap();
