@@ -331,8 +331,10 @@ pub async fn collect_updates(
     let routes = &query.routes.get_coordinators()[0];
     let (mut outcomes, mut status) = (Outcomes::new(), LaneStatus::default());
     loop {
-        let Response::Lane(update) = run_with_timeout(responses.receive_response()).await? else {
-            panic!("the subscription has ended with only {outcomes:?}");
+        let update = match run_with_timeout(responses.receive_response()).await? {
+            Response::Lane(update) => update,
+            Response::NextBlocks { .. } => continue,
+            _ => panic!("the subscription has ended with only {outcomes:?}"),
         };
         match update.event {
             LaneEvent::Status(latest) => status = latest,
