@@ -9,7 +9,8 @@ use vfq_core::round::{LaneId, ResultBlocks};
 use vfq_protocol::RequestError;
 use vfq_replica::{Rejection, Replica};
 
-/// The longest wait of an entry for the other coordinators' entries of its lane.
+/// The longest wait of an entry for the other coordinators' entries of its lane. Also the shortest
+/// interval between seals of further entries, since every coordinator and asker verifies each seal.
 pub(super) const SEAL_DELAY: Duration = Duration::from_millis(5);
 /// No seal waits for a coordinator that has submitted nothing for this long after a round.
 pub(super) const COORDINATOR_TIMEOUT: Duration = Duration::from_millis(500);
@@ -22,6 +23,8 @@ pub(super) struct EntryQueue {
     queues: BTreeMap<MemberId, VecDeque<Signed<ResultBlocks>>>,
     /// The time of the next seal, if any entry is queued.
     deadline: Option<Duration>,
+    /// The time from which a further entry needs to wait for no seal.
+    interval_end: Duration,
     /// The coordinators that have a primary owner in each lane, and have submitted no entry for it.
     awaited: BTreeMap<LaneId, BTreeSet<MemberId>>,
     /// The start of the first such lane since each coordinator's latest entry.
@@ -72,9 +75,14 @@ impl EntryQueue {
         let is_dead = |other: &MemberId| {
             self.silence_starts.get(other).is_some_and(|&start| start + COORDINATOR_TIMEOUT <= now)
         };
-        let is_last = (self.awaited.get_mut(&lane))
-            .is_some_and(|awaited| awaited.remove(&coordinator) && awaited.iter().all(is_dead));
-        let deadline = if is_last { now } else { now + SEAL_DELAY };
+        let awaited = self.awaited.entry(lane).or_default();
+        let is_first = awaited.remove(&coordinator);
+        // Once no live coordinator is awaited, any entry can be the last one that an answer needs.
+        let deadline = match awaited.iter().all(is_dead) {
+            true if is_first => now,
+            true => now.max(self.interval_end),
+            false => now + SEAL_DELAY,
+        };
         self.deadline = Some(self.deadline.map_or(deadline, |earlier| earlier.min(deadline)));
         Ok(())
     }
@@ -96,6 +104,9 @@ impl EntryQueue {
                 }
                 must_wait
             });
+        }
+        if !entries.is_empty() {
+            self.interval_end = now + SEAL_DELAY;
         }
         self.queues.retain(|_, queue| !queue.is_empty());
         self.deadline = (!self.queues.is_empty()).then_some(now + SEAL_DELAY);

@@ -78,6 +78,25 @@ fn seals_after_the_last_live_coordinator_or_5_ms_after_the_first() {
 }
 
 #[test]
+fn seals_a_further_entry_at_once_but_only_every_5_ms() {
+    let mut sequencer = start_sequencer();
+    let round = propose_round(&mut sequencer);
+    for index in 0..2 {
+        sequencer.add_entry(sign_entry(&sequencer, round, index, 0)).unwrap();
+    }
+    assert_eq!(take_entries(&mut sequencer).unwrap().len(), 2);
+    sequencer.now += SEAL_DELAY;
+    sequencer.add_entry(sign_entry(&sequencer, round, 0, 1)).unwrap();
+    assert_eq!(take_entries(&mut sequencer).unwrap().len(), 1);
+
+    let expected_deadline = sequencer.now + SEAL_DELAY;
+    sequencer.now += SEAL_DELAY / 2;
+    sequencer.add_entry(sign_entry(&sequencer, round, 1, 1)).unwrap();
+    assert_eq!(take_entries(&mut sequencer), None);
+    assert_eq!(sequencer.get_deadline(), Some(expected_deadline));
+}
+
+#[test]
 fn a_second_entry_waits_for_the_next_seal_and_a_resubmission_is_logged_once() {
     let mut sequencer = start_sequencer();
     let round = propose_round(&mut sequencer);
