@@ -22,7 +22,7 @@ use super::verification::{VerificationError, verify_snapshot};
 use super::voters::{apply_key_set, build_conf_state, get_raft_id};
 use super::{Environment, IncarnationError, NodeSettings, count_ticks};
 use crate::state_machine::SealedLog;
-use crate::storage::raft_log::{RaftEntry, RaftLog, RaftStorage, Snapshot};
+use crate::storage::raft_log::{LogId, RaftEntry, RaftLog, RaftStorage, Snapshot};
 
 const HEARTBEAT_INTERVAL_TICKS: usize = count_ticks(100) as usize;
 
@@ -67,6 +67,8 @@ pub(super) struct RaftReplica {
     /// Set by each published checkpoint, and cleared by the node.
     pub has_new_checkpoint: bool,
     appends: AppendQueue,
+    /// The leader's term and the index of the latest successful response to an append.
+    acknowledged_id: Option<LogId>,
     /// The tick until which each peer is refused as a leader.
     refused_peers: BTreeMap<usize, u64>,
     round_trips: RoundTrips,
@@ -123,6 +125,7 @@ impl RaftReplica {
             catch_ups: BTreeMap::new(),
             has_new_checkpoint: false,
             appends: AppendQueue::default(),
+            acknowledged_id: None,
             refused_peers: BTreeMap::new(),
             round_trips: RoundTrips::default(),
             reachability: Reachability::default(),
@@ -558,6 +561,10 @@ impl RaftReplica {
         let mut ready = self.raw_node.ready();
         // Only a leader has messages that may precede the sync, which then overlaps the followers'.
         self.send_messages(ready.take_messages(), store, environment);
+        // These entries are already on the disk, so their signatures need not wait for the sync.
+        let committed_entries = ready.take_committed_entries();
+        let has_committed_entries = !committed_entries.is_empty();
+        self.apply_entries(committed_entries, store, environment)?;
 
         let hard_state = self.raw_node.raft.hard_state().into();
         let entries: Vec<_> = ready.take_entries().into_iter().map(RaftEntry::from).collect();
@@ -574,19 +581,28 @@ impl RaftReplica {
         } else if ready.must_sync() {
             store.append_entries(log, &entries)?;
         }
-        self.send_messages(ready.take_persisted_messages(), store, environment);
+        let mut responses = ready.take_persisted_messages();
+        responses
+            .retain(|response| !(self.record_acknowledgment(response) && has_committed_entries));
+        self.send_messages(responses, store, environment);
 
-        let mut committed_entries = ready.take_committed_entries();
         let mut remainder = self.raw_node.advance_append(ready);
         self.raw_node.mut_store().log.hard_state = self.raw_node.raft.hard_state().into();
         self.send_messages(remainder.take_messages(), store, environment);
-        committed_entries.extend(remainder.take_committed_entries());
-        for entry in committed_entries {
-            self.apply_entry(&entry.into(), store, environment)?;
-        }
+        self.apply_entries(remainder.take_committed_entries(), store, environment)?;
         self.raw_node.advance_apply();
         self.update_voters(store);
         Ok(())
+    }
+
+    /// Returns whether `response` repeats the previous acknowledgment. The leader needs no such
+    /// response to an append that only advances the commit index. If the previous one was lost, a
+    /// heartbeat causes an append that advances nothing.
+    fn record_acknowledgment(&mut self, response: &eraftpb::Message) -> bool {
+        let id = LogId { term: response.term, index: response.index };
+        response.msg_type == MessageType::MsgAppendResponse
+            && !response.reject
+            && self.acknowledged_id.replace(id) == Some(id)
     }
 
     fn update_voters(&mut self, store: &Store) {
@@ -621,6 +637,17 @@ impl RaftReplica {
         }
     }
 
+    fn apply_entries(
+        &mut self,
+        entries: Vec<eraftpb::Entry>,
+        store: &mut Store,
+        environment: &mut dyn Environment,
+    ) -> Result<(), IncarnationError> {
+        entries
+            .into_iter()
+            .try_for_each(|entry| self.apply_entry(&entry.into(), store, environment))
+    }
+
     fn apply_entry(
         &mut self,
         entry: &RaftEntry,
@@ -645,7 +672,7 @@ impl RaftReplica {
         Ok(())
     }
 
-    /// Sends the latest seal that has enough signatures to all peers, and publishes it.
+    /// Publishes the latest seal that has enough signatures, and sends it to all peers.
     fn distribute_checkpoint(&mut self, store: &mut Store, environment: &mut dyn Environment) {
         let Some(log) = self.unsigned_seals.take_signed(self.settings.min_signature_count) else {
             return;
@@ -653,12 +680,13 @@ impl RaftReplica {
         let checkpoint = log.get_checkpoint();
         let (size, root, signatures) =
             (checkpoint.body.size, checkpoint.body.root, checkpoint.signatures.clone());
+        // Coordinators follow the leader, so nothing waits for the peers' copies.
+        self.publish_checkpoint(log, store, environment);
         self.settings.broadcast_message(
             &self.key_set,
             environment,
             &PeerMessage::Checkpoint { size, root, signatures },
         );
-        self.publish_checkpoint(log, store, environment);
     }
 
     fn publish_checkpoint(

@@ -147,7 +147,8 @@ fn node_repeats_an_unanswered_block_request_with_few_blocks() -> Result<(), Viol
         _ => None,
     });
     let block_counts = Vec::from_iter(block_counts);
-    assert!(matches!(block_counts[..], [17..=256, 16, 16]), "{block_counts:?}");
+    // The third request starts a new search, which prefers a block that the scrubber has failed on.
+    assert!(matches!(block_counts[..], [17..=256, 16, 1 | 16]), "{block_counts:?}");
     Ok(())
 }
 
@@ -297,6 +298,10 @@ fn serves_no_uncommitted_entry_after_the_list_of_missing_blocks_is_lost() -> Res
     cluster.end_faults();
     cluster.network.drops_blocks = true;
     cluster.wait_until("the snapshot", |cluster| cluster.hosts[leader].latest_log.is_some())?;
+    let missing_blocks =
+        cluster.hosts[leader].latest_log.as_ref().unwrap().archive.get_missing_blocks();
+    let (_, skipped) =
+        missing_blocks.iter().find(|(stream, _)| *stream == Stream::Entries).unwrap();
     cluster.kill_node(leader);
     assert!(holds_marker(&cluster, leader), "the scenario must reach the block files");
     edit_files(&cluster.hosts[leader], |files| drop(files.remove("missing.ranges").unwrap()));
@@ -310,7 +315,15 @@ fn serves_no_uncommitted_entry_after_the_list_of_missing_blocks_is_lost() -> Res
             Effects::default(),
         );
         cluster.hosts[leader].node.as_mut().unwrap().handle_message(key, request, &mut effects);
-        assert!(matches!(effects.messages[..], [(_, PeerMessage::BlockUnavailable { .. })]));
+        match &effects.messages[..] {
+            [(_, PeerMessage::BlockUnavailable { .. })] => {}
+            // The committed entries after the snapshot can complete a further block.
+            [(_, PeerMessage::BlockResponse { blocks, .. })] if first.index >= skipped.end => {
+                let peer_log = cluster.hosts[(leader + 1) % 3].latest_log.as_ref().unwrap();
+                assert!(blocks[..] == peer_log.archive.store.read_block(first).unwrap());
+            }
+            _ => panic!("the node serves block {}, which is unconfirmed", first.index),
+        }
     }
 
     // Each other node then copies the log, which the checker replays.

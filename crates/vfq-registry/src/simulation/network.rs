@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use raft::eraftpb::MessageType;
 use rand::Rng;
 use vfq_core::keys::PublicKey;
 
@@ -32,6 +33,7 @@ pub(super) struct Network {
     pub drops_blocks: bool,
     /// Whether every log that a recovering node asks for is lost.
     pub drops_logs: bool,
+    pub append_response_count: u64,
     /// The recipient and the event, by time and then by order of scheduling.
     events: BTreeMap<(u64, u64), (usize, Event)>,
     event_count: u64,
@@ -57,6 +59,12 @@ impl Network {
         sender_key: PublicKey,
         message: &PeerMessage,
     ) {
+        if let PeerMessage::Raft(message) = message
+            && let Some(message) = message.clone().into_library()
+        {
+            self.append_response_count +=
+                u64::from(message.msg_type == MessageType::MsgAppendResponse);
+        }
         if self.drops_blocks && matches!(message, PeerMessage::BlockRequest { .. }) {
             return;
         }

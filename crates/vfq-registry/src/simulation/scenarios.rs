@@ -170,3 +170,20 @@ fn recovered_node_refuses_to_vote_in_the_term_that_it_adopted() -> Result<(), Vi
     assert!(response.into_library().unwrap().reject);
     Ok(())
 }
+
+#[test]
+fn followers_acknowledge_each_batch_once() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(1, 5)?;
+    cluster.workload = None;
+    cluster.run_for(2_000)?;
+    let get_counts = |cluster: &Cluster| {
+        (cluster.checker.get_latest_size(), cluster.network.append_response_count)
+    };
+    let (start_size, start_count) = get_counts(&cluster);
+    cluster.run_for(20_000)?;
+    let (size, count) = get_counts(&cluster);
+    // Each batch is one seal. A heartbeat that overtakes a response causes another one.
+    let (batch_count, response_count) = (size - start_size, count - start_count);
+    assert!(response_count < 6 * batch_count, "{response_count} for {batch_count} batches");
+    Ok(())
+}
