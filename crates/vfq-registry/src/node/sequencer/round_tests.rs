@@ -288,11 +288,19 @@ fn keeps_goodput_and_bounds_the_wait_at_twice_any_capacity() {
 
 #[test]
 fn delay_that_does_not_depend_on_the_load_causes_no_refusal() {
-    for delay_ms in [100..300, 250..251, 0..500] {
+    for delay_ms in [100..300, 250..251, 0..500, 350..351, 450..451] {
         let owners = Owners { delay_ms: (11_000, delay_ms.clone()), ..Owners::new(1_000) };
         let totals = owners.run_load(spread_over_analysts(300));
         assert!(totals.refused_counts.is_empty(), "{totals:?} with {delay_ms:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a sudden delay is taken for overload")]
+fn known_issue_sudden_delay_of_700_ms_causes_no_refusal() {
+    let owners = Owners { delay_ms: (11_000, 700..701), ..Owners::new(1_000) };
+    let totals = owners.run_load(spread_over_analysts(300));
+    assert!(totals.refused_counts.is_empty(), "known issue: a sudden delay is taken for overload");
 }
 
 #[test]

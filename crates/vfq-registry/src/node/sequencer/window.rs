@@ -236,7 +236,7 @@ impl Window {
         let latency = (end_time - lane.start_time).max(Duration::from_millis(1));
         let base_latency = self.base_latency.add_sample(latency, lane.is_alone);
         self.round_duration.record_lane(latency + idle_time, lane.is_alone);
-        self.latest_latency = latency;
+        let previous_latency = std::mem::replace(&mut self.latest_latency, latency);
         self.latest_end = end_time;
         let max_latency =
             base_latency + (2 * base_latency).clamp(self.limits.queueing_time, MAX_QUEUEING_TIME);
@@ -247,6 +247,12 @@ impl Window {
             // The cost in flight grows with the latency.
             let factor = (max_latency + allowance).div_duration_f64(latency);
             self.size_us = self.size_us.max(factor * self.sum_costs() as f64);
+            // A queue grows lane by lane. A sudden delay instead keeps further lanes from starting,
+            // so the cost in flight lacks the requests that have waited meanwhile.
+            if latency > previous_latency + max_latency && !previous_latency.is_zero() {
+                let factor = (max_latency + allowance).div_duration_f64(max_latency);
+                self.size_us = self.size_us.max(factor * lane.window_us);
+            }
         }
         let max_latency =
             max_latency + self.allowance_end.saturating_sub(end_time) / ALLOWANCE_DECAY_DIVISOR;
