@@ -116,3 +116,8 @@ Two coordinators with 500 owners have the load that each of 16 has with 4,000, s
 ## Ninth question
 
 Do the first changes end the collapse of the seventh question's runs, and which phase is then the largest? The collapse needed slow hosts and 16 coordinators, so the same 82 machines run commit `1ccb778a` for a few minutes.
+
+## Tenth question
+
+In the ninth question's runs, the last replies waited for the link threads of owner machines that lost a third or more of their time to their hosts. Does work stealing among those threads shorten that wait?
+A guest's kernel cannot move a thread off a core that its host has paused, and one machine cannot imitate that. A quarter of the network on 134 cores has the same load on each machine.
