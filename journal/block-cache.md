@@ -25,17 +25,22 @@ That fits the time that hosts take from VMs, so moving scans off the link thread
 **The last release was hardly faster.** Beside each other at 60 statements a second, the link threads of `42ba8e10` used 3.18 and 3.68 ms a second, and those of `8be4733d` 3.29 and 3.74.
 Both had a p50 of 116 and then 123 ms. The machine was quieter than for the profile.
 
-## The change
+## A cache of freed blocks, which was not kept
 
 mimalloc hands out a page's free blocks in turn, and reuses a freed one only after all others. Between two allocations an owner reads its index, so the next block is seldom cached.
-Each thread now keeps a stack of up to 4 KiB for each size up to 2 KiB, and reuses the last freed block first.
+In [the experiment](../experiments/block-cache/block_cache.rs), each thread keeps a stack of up to 4 KiB for each size up to 2 KiB, and reuses the last freed block first.
 
 | Link threads, ms a second for each owner, at 300 statements a second | Before | After |
 | --- | --- | --- |
 | Both builds at the same time on the same cores | 7.15 | 6.87 |
 | The same with the clusters swapped | 7.24 | 6.83 |
 
-The cost is a file of `unsafe` code, and at most 512 KiB for each thread. Every role uses the cache, but only owners were timed.
+That is 1% of an owner machine, for an allocator of our own in `unsafe` code under every role. Main had it from commit `24b72b0a`, and then returned to plain mimalloc.
+
+## Work stealing in the simulator, which was not kept
+
+A simulated host fixes each owner to one thread, and at full size the last replies waited 150 to 500 ms for such threads on the slowest machines. Two networks of 1,000 full-size owners ran in turn on the same VMs,
+one with a single work-stealing runtime on each host. Its p50 was 177, 404, 222 and 251 ms, against 248, 258, 295 and 235. The figures follow the length of rounds, which was 30 to 80 ms, and not the runtime.
 
 ## Not built
 

@@ -121,3 +121,8 @@ Do the first changes end the collapse of the seventh question's runs, and which 
 
 In the ninth question's runs, the last replies waited for the link threads of owner machines that lost a third or more of their time to their hosts. Does work stealing among those threads shorten that wait?
 A guest's kernel cannot move a thread off a core that its host has paused, and one machine cannot imitate that. A quarter of the network on 134 cores has the same load on each machine.
+
+## Eleventh question
+
+With 1,000 owners, the p50 rose by two to three times each increase in the length of rounds. Which fixed length is best with 4,000, where shorter rounds multiply the entries of 16 coordinators, and
+does the leader's rule find it? The 82 machines run the same statements with each length in turn.

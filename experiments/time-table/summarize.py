@@ -40,8 +40,10 @@ def read_lanes(machines: list[Path], start: float, end: float) -> dict[tuple[str
     selected = set()
     for machine in machines:
         for line in (machine / "timing").read_text().splitlines():
+            if not (names := LANE_PATTERN.findall(line)):
+                continue
             time, _, _, event = line.split()[:4]
-            name = LANE_PATTERN.findall(line)[0]
+            name = names[0]
             values = {key: int(value) for key, value in FIELD_PATTERN.findall(line)}
             lane, elapsed_ms = lanes[name], values["elapsed_us"] / 1e3
             if event == "evaluated":

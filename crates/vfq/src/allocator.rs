@@ -1,4 +1,5 @@
-//! Keeps some freed memory in an owner, whose row proofs would otherwise map and zero theirs again.
+//! Keeps some freed memory in an owner or a coordinator, whose row proofs or rounds would otherwise
+//! map and zero theirs again.
 
 #![allow(unsafe_code, reason = "the allocator has no safe interface for purging")]
 

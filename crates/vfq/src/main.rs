@@ -4,7 +4,6 @@
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
 mod allocator;
-mod block_cache;
 mod commands;
 mod exit;
 mod output;
@@ -16,7 +15,7 @@ use std::process::ExitCode;
 use clap::Parser;
 
 #[global_allocator]
-static ALLOCATOR: block_cache::CachingAllocator = block_cache::CachingAllocator;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[derive(Parser)]
 #[command(version, about, after_help = exit::EXIT_CODE_HELP)]
