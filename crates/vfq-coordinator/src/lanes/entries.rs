@@ -1,4 +1,4 @@
-//! Turns the replies of one lane into entries, and gets each logged.
+//! Turns the replies of one lane into entries, one at a time, and gets each logged.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,11 +29,11 @@ pub struct LaneEntries {
     verified: Vec<OwnerReply>,
     /// The replies of owners that the other coordinator has logged. Only a retry needs them.
     redundant: Vec<(usize, Bytes)>,
-    /// In the order in which they were built.
+    /// Only the last one can be unlogged, since the registry admits one for each seal.
     pub entries: Vec<OwnEntry>,
     last_entry_time: Duration,
-    /// Whether the last entry was built while a reply to the dispatch was still expected.
-    is_dispatch_incomplete: bool,
+    /// When the last entry was last submitted, or `None` if it must be at once.
+    pub submit_time: Option<Duration>,
 }
 
 pub struct OwnEntry {
@@ -42,8 +42,6 @@ pub struct OwnEntry {
     /// Ascending by owner.
     pub replies: Arc<[OwnerReply]>,
     pub inclusion: Option<EntryInclusion>,
-    /// When it was last submitted, or `None` if it must be at once.
-    pub submit_time: Option<Duration>,
     /// Whether earlier entries had all of its owners, so that only retries have caused it.
     pub is_repeat: bool,
     /// The indexes of the lane's askers that have received its blocks.
@@ -105,7 +103,6 @@ impl LaneEntries {
         if self.unverified.is_empty()
             || !(self.unverified.len() >= VERIFICATION_BATCH_REPLIES
                 || requests.awaited_count == 0
-                || self.is_dispatch_completed(requests)
                 || timers.check_deadline(Timer::Verification, deadline, now))
         {
             return;
@@ -167,19 +164,18 @@ impl LaneEntries {
         timers: &mut Timers,
         now: Duration,
     ) -> bool {
-        let is_verified = self.unverified.len() + self.job_count == 0;
-        let is_final = is_verified && self.is_dispatch_completed(requests);
-        if self.verified.is_empty() || (self.has_unlogged_entry() && !is_final) {
+        if self.verified.is_empty() || self.has_unlogged_entry() {
             return false;
         }
         let size_bytes: usize = self.verified.iter().map(|reply| reply.bytes.len()).sum();
+        let is_verified = self.unverified.len() + self.job_count == 0;
         let age = self.last_entry_time.saturating_sub(requests.start_time);
         let deadline = self.last_entry_time + age / ENTRY_INTERVAL_DIVISOR + VERIFICATION_DELAY;
         let is_primary = |reply: &OwnerReply| {
             requests.basis.find_slot(reply.owner) < Some(requests.basis.count_primary_owners())
         };
         let is_due = match self.entries.is_empty() {
-            _ if is_final || size_bytes >= MAX_ENTRY_BYTES => true,
+            _ if size_bytes >= MAX_ENTRY_BYTES => true,
             true => is_verified && !requests.awaits_primary_owner,
             false if is_verified && !requests.has_pending_request() => true,
             // A batch of requests is answered within a short time, so it needs only one entry.
@@ -236,42 +232,24 @@ impl LaneEntries {
             context.actions.push_back(Action::Feed(fed.into()));
         }
         let signed = Signed::sign(body, basis.state.network(), &context.key);
-        let (inclusion, submit_time, recipients) = Default::default();
-        let entry =
-            OwnEntry { signed, content, replies, inclusion, submit_time, is_repeat, recipients };
-        self.entries.push(entry);
-        self.last_entry_time = now;
-        self.is_dispatch_incomplete = requests.expects_dispatch_reply;
+        let (inclusion, recipients) = (None, Vec::new());
+        self.entries.push(OwnEntry { signed, content, replies, inclusion, is_repeat, recipients });
+        (self.last_entry_time, self.submit_time) = (now, None);
         true
     }
 
-    /// Only the oldest unlogged entry is submitted again. The registry recognizes only the repeat of
-    /// a coordinator's latest entry, so it would log alternating repeats without end.
-    pub fn submit_due_entries(
-        &mut self,
-        context: &mut Context,
-        timers: &mut Timers,
-        now: Duration,
-    ) {
-        let unlogged = self.entries.iter_mut().filter(|entry| entry.inclusion.is_none());
-        for (index, OwnEntry { signed, submit_time, .. }) in unlogged.enumerate() {
-            if submit_time.is_none_or(|time| index == 0 && now >= time + RESUBMIT_INTERVAL) {
-                let is_repeat = submit_time.replace(now).is_some();
-                context.actions.push_back(Action::Submit { entry: signed.clone(), is_repeat });
-            }
-            let deadline = submit_time.unwrap_or(now) + RESUBMIT_INTERVAL;
-            timers.check_deadline(Timer::Resubmission, deadline, now);
+    pub fn submit_due_entry(&mut self, context: &mut Context, timers: &mut Timers, now: Duration) {
+        let Some(OwnEntry { signed, inclusion: None, .. }) = self.entries.last() else { return };
+        if self.submit_time.is_none_or(|time| now >= time + RESUBMIT_INTERVAL) {
+            let is_repeat = self.submit_time.replace(now).is_some();
+            context.actions.push_back(Action::Submit { entry: signed.clone(), is_repeat });
         }
-    }
-
-    /// Returns whether the replies that the last entry has left out have all arrived. Their entry can
-    /// complete an answer, so it waits for nothing.
-    fn is_dispatch_completed(&self, requests: &LaneRequests) -> bool {
-        self.is_dispatch_incomplete && !requests.expects_dispatch_reply
+        let deadline = self.submit_time.unwrap_or(now) + RESUBMIT_INTERVAL;
+        timers.check_deadline(Timer::Resubmission, deadline, now);
     }
 
     fn has_unlogged_entry(&self) -> bool {
-        self.entries.iter().any(|entry| entry.inclusion.is_none())
+        self.entries.last().is_some_and(|entry| entry.inclusion.is_none())
     }
 }
 

@@ -18,7 +18,7 @@ use vfq_protocol::rounds::{
 
 use super::context::{Action, Context, RoundBasis};
 use super::delays::Delay;
-use super::entries::{LaneEntries, OwnEntry, estimate_reply_memory};
+use super::entries::{LaneEntries, estimate_reply_memory};
 use super::links::SentRequest;
 use super::requests::{LaneRequests, Stage};
 use super::takeover::Takeover;
@@ -162,13 +162,15 @@ impl LaneRun {
             self.requests.slots[slot_index].is_logged = true;
             context.delay_budgets.record_result(basis.get_owners()[slot_index], entry.lane.lane);
         }
-        let is_match = |own: &OwnEntry| own.inclusion.is_none() && own.signed.body == *entry;
-        if let Some(entry_index) = self.entries.entries.iter().position(is_match) {
-            self.entries.entries[entry_index].inclusion = prove_entry(false);
+        if let Some(own) = self.entries.entries.last_mut()
+            && own.inclusion.is_none()
+            && own.signed.body == *entry
+        {
+            own.inclusion = prove_entry(false);
             // The proof can complete an answer, which must not exclude an owner that has replied.
             self.send_changed_status(context, now);
             self.log_timing(format_args!("logged owners={}", entry.owners.iter().count()), now);
-            let own = &self.entries.entries[entry_index];
+            let own = self.entries.entries.last().expect("the entry is logged");
             for asker in own.recipients.iter().map(|&index| &self.askers[index]) {
                 // An asker of a few owners misses the entries that would link the others.
                 let is_narrow = (self.requests.plan.scans().iter()).all(|scan| {
@@ -239,7 +241,7 @@ impl LaneRun {
             self.entries.start_verification(context, &self.requests, &mut timers, now);
             let has_new_entry =
                 self.entries.build_due_entry(context, &self.requests, &mut timers, now);
-            self.entries.submit_due_entries(context, &mut timers, now);
+            self.entries.submit_due_entry(context, &mut timers, now);
             if has_new_entry {
                 self.log_timing(
                     format_args!("built scans={}", self.requests.plan.scans().len()),

@@ -189,7 +189,7 @@ impl LaneMachine {
     pub fn handle_leader_change(&mut self) {
         for id in self.list_unfinished_lanes() {
             if let Some(lane) = self.rounds.get_open_lane(id) {
-                lane.entries.entries.iter_mut().for_each(|entry| entry.submit_time = None);
+                lane.entries.submit_time = None;
                 self.context.wake_lane(id);
             }
         }

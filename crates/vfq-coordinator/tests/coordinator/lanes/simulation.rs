@@ -1,6 +1,6 @@
 //! Two lane machines with a registry and owners in memory. The real verifier checks what they send.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -303,7 +303,7 @@ impl Simulation {
         let owner_keys = round.state().owners().map(|record| record.enrollment.body.public_key);
         let keys = Vec::from_iter(owner_keys.map(|key| PairKey::derive(&analyst_key, &key)));
         let (mut delivery, mut history, mut unlogged) =
-            (Delivery::default(), EntryHistory::new(round), VecDeque::new());
+            (Delivery::default(), EntryHistory::new(round), None);
         for (time_ms, sender, analyst, update) in &self.updates {
             if (*sender, update.request) != (coordinator, query.digests[asker_index]) {
                 continue;
@@ -315,12 +315,11 @@ impl Simulation {
                     delivery.status_times_ms.push(*time_ms);
                 }
                 LaneEvent::Blocks(blocks) => {
-                    assert!(unlogged.len() < 2 && !delivery.status_times_ms.is_empty());
-                    unlogged
-                        .push_back(lane.check_blocks(coordinator, blocks.clone(), &keys).unwrap());
+                    assert!(unlogged.is_none() && !delivery.status_times_ms.is_empty());
+                    unlogged = Some(lane.check_blocks(coordinator, blocks.clone(), &keys).unwrap());
                 }
                 LaneEvent::Logged(inclusion) => {
-                    let mut blocks = unlogged.pop_front().unwrap();
+                    let mut blocks = unlogged.take().unwrap();
                     blocks.verify_inclusion(inclusion, &mut history).unwrap();
                     let results = blocks.blocks()[0].list_results();
                     let results =

@@ -402,15 +402,6 @@ fn coordinator_that_is_behind_verifies_no_reply_that_the_other_has_logged_meanwh
 }
 
 #[test]
-fn last_reply_of_the_dispatch_is_submitted_while_the_first_entry_is_being_logged() {
-    let (mut simulation, owner) = start_network();
-    simulation.owners[owner.index()].reply_ms = ROUND_TRIP_MS + 32;
-    let query = simulation.run_query(1_000);
-    let entries = simulation.verify_delivery(&query, 0, 0).entries;
-    assert_eq!((entries[0].0, &entries[1]), (1_030 + LOGGED_MS, &(1_032 + LOGGED_MS, vec![owner])));
-}
-
-#[test]
 fn entry_is_submitted_again_until_a_leader_logs_it() {
     let mut simulation = Simulation::new(8);
     (simulation.dead_coordinator, simulation.drops_submissions) = (Some(1), true);
