@@ -50,10 +50,11 @@ pub const VERIFICATION_BATCH_REPLIES: usize = 192;
 /// While this many batches are unfinished, further replies stay in their lanes. A slow coordinator
 /// then verifies only those that the others have not logged meanwhile.
 pub const MAX_VERIFICATION_JOBS: usize = 4;
-/// A batch within both limits takes about 1 ms, which is less than waking another thread on a busy machine.
-pub const MAX_INLINE_REPLIES: usize = 40;
+/// A batch within both limits is verified sooner than another thread wakes on a busy machine. Larger
+/// ones would slow the driver, whose one task limits a slow coordinator.
+pub const MAX_INLINE_REPLIES: usize = 8;
 /// See [`MAX_INLINE_REPLIES`].
-pub const MAX_INLINE_BYTES: usize = 64 << 10;
+pub const MAX_INLINE_BYTES: usize = 32 << 10;
 /// While owners are still replying, entries are the lane's age divided by this apart. Every asker
 /// verifies every entry, so a slow lane must have few.
 pub const ENTRY_INTERVAL_DIVISOR: u32 = 8;
