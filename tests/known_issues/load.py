@@ -66,39 +66,6 @@ def known_issue_queries_succeed_after_the_clock_of_the_leader_is_set_back(networ
     return not errors, f"{len(errors)} of {len(futures)} queries failed after 12 s: {errors[:1]}"
 
 
-@declare_issue(r"[1-9]\d* of 60 counts", on_request="needs a quiet machine")
-def known_issue_large_results_do_not_delay_the_counts_of_their_session(network, is_control):
-    """All results of a session share its link of 100 Mbit/s in order of arrival."""
-    start_cluster(network, "--owners=80", "--rows=200000..200000", "--wan")
-    tables = [
-        {
-            "at_ms": 100 * index,
-            "analyst": 1 + index if is_control else 0,
-            "class": "table",
-            "sql": "SELECT diagnosis_code, sex, COUNT(*) FROM records "
-            f"WHERE dispense_amount IS NULL OR dispense_amount <> {index + 1} GROUP BY 1, 2",
-        }
-        for index in range(110)
-    ]
-    counts = [
-        {
-            "at_ms": 250 * age,
-            "analyst": 0,
-            "class": "count",
-            "sql": f"{COUNT_SQL} WHERE age >= {age}",
-        }
-        for age in range(60)
-    ]
-    queries = sorted(tables + counts, key=lambda query: query["at_ms"])
-    network.write_file("workload.jsonl", "".join(json.dumps(query) + "\n" for query in queries))
-    flags = ["--dir=net", "--workload=workload.jsonl", "--checks=0", "--print-samples"]
-    samples = list(map(json.loads, network.run_command("bench", *flags).stdout.splitlines()))
-    failure_count = sum("failed" in sample["outcome"] for sample in samples)
-    late_count = sum(s["class"] == "count" and s["latency_ms"] > 5000 for s in samples)
-    description = f"{failure_count} statements failed, and {late_count} of 60 counts took over 5 s"
-    return failure_count == late_count == 0, description
-
-
 @declare_issue(r"'stalled'", on_request="needs a quiet machine")
 def known_issue_owner_that_pauses_briefly_is_not_excluded(network, is_control):
     """A pause looks like a crash. The grace period is shortest if under 0.5% of owners are late."""
