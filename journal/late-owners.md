@@ -56,5 +56,4 @@ Only the last was built. An ordinary retry could cross the deferral and cause th
 - An honest owner that is over 20 times slower than the estimate is excluded once its budget is spent, or after 5 s.
 - An owner that is as slow as its work allows cannot be told from a dishonest one. Under traffic that is estimated at 5% of a core, or
   with results that may be large, pretending can fail queries: for 20 s or 16 MiB without a result, and indefinitely with valid ones.
-- Each kind of lane discovers a stall by itself. That explains the two answers above 1 s in [the test of a stalled owner](slow-lanes.md#a-stalled-owner-beside-slow-ones):
-  they are the first of the slow lane since the stall. For the same reason, a pretending owner gets the grace period whenever its queue was empty.
+- A pretending owner gets the grace period whenever its queue was empty. The kinds of lane [now share](noisy-machines.md) only an owner's silence.

@@ -11,7 +11,7 @@ grace period had long ended. Parts of a large reply never set it. An owner with 
 **Fix:** Replies and parts are progress, and queued cost and arriving bytes [explain a delay](../late-owners.md). A started lane gets at
 least 2.5 s. The fast lane is silent for at most 100 ms instead of 200.
 
-**Tests:** `owner_that_works_off_a_backlog_is_not_excluded`, `reply_is_progress_on_the_overdue_requests_behind_it`,
+**Tests:** `owner_that_works_off_a_backlog_is_not_excluded`, `reply_is_progress_on_the_overdue_requests_behind_it_for_300_ms`,
 `bytes_explain_a_delay_at_the_minimum_rate_and_up_to_the_size_of_an_honest_reply`,
 `owner_whose_work_explains_its_delay_is_awaited_for_9_s_and_never_excluded` and
 `lane_that_starts_shortly_before_its_timeout_has_time_to_finish`.
