@@ -45,7 +45,7 @@ loaded the machine. The builds also differ by other work. Each cell has the p50 
 | --- | --- | --- |
 | `386926be`'s lanes: no batch on the driver's task | 580, 2,012 | 485, 1,084 |
 | `8cf2a9d3`: up to 40 replies on that task, and the final entry at once | 767, 2,083; 630, 1,817 | 1,212, 2,292; 947, 2,774 |
-| `f6c43ebc`'s lanes: up to 8 replies | 836, 1,573 | 775, 2,229 |
+| `f6c43ebc`'s lanes: up to 8 replies | 836, 1,573 | 775, 2,229; 733, 1,895 |
 
 Even without a stopped coordinator, the p50 was 443 to 1,476 ms there. At full size, a run of `1ccb778a`, which has the first and the third change among others, had no failed query.
 An answer took 30 ms of the analyst's processor instead of 77. All of its coordinators were alive, unlike in the earlier run.
