@@ -28,6 +28,9 @@ One run each on 12 cores of a busy machine, without link-time optimization. The 
 | 3 of 12 MB | 119; 992 | 115; 164 | All, in 11.0 s | All, in 14.4 s |
 | One of about 104 MB | 3,183; 4,320 | 111; 167 | Failed after 30.6 s | Refused after 2.4 s |
 
+With a build for tests on that machine, the slowest count of `large_results_fail_small_queries` took 257 ms, and no statement failed. But only 45 MB were answered, against 140 in its control, so most tables
+were refused. The script does not print whether the session or the owners' backlog of row proofs refused them. `k5_saturation_times_out` had 198 answers and 1,802 refusals, all within 10 s.
+
 ## Wrong guesses
 
 - **That an estimate of at most 1 MiB makes a result small.** On a slow link, such a table blocked the standing connection for 6 s, and the remaining bytes of a refused one failed the

@@ -17,12 +17,31 @@ workload at 300 statements a second, 28% start within 250 ms of another of their
 | | Each log proof carries the leaves since the last | Sixteen copies of the same hashes |
 | | One coordinator streams the leaf hashes while operations overlap | Chosen. The client builds the same proof that it would request, so it trusts nothing new. Separate processes still need the request |
 
-The benchmark now gives each session a file.
+The benchmark now gives each session a file. With 200 owners, the simulated WAN, 1,341 realistic statements in 10 s and no row proofs, two alternating runs on a busy machine gave these
+times in ms. The machine's load explains differences of 30 ms between runs, so the last column compares statements within a run: the 153 that start within 150 ms of another of their session, and the others.
+
+| Variant | p50 | p99 | Extra mean time of overlapping statements |
+| --- | --- | --- | --- |
+| No session file | 159, 187 | 336, 344 | -2, 14 |
+| Renames, with all sessions on one busy disk | 1,057, 943 | 3,329, 3,789 | 196, 118 |
+| In place | 165, 148 | 320, 315 | 35, 34 |
+| In place, with leaf hashes | 177, 204 | 294, 379 | 6, 10 |
+
+Both runs with leaf hashes had a higher p50 than those without. Two runs cannot separate that from the load.
 
 ## The command line
 
-Python and the proxy keep a session, as the benchmark does. `vfq query` opens one, and took 103 to 200 ms longer than its query on 1,000 owners (three runs on a busy machine, without a WAN).
-In one traced run, about 100 ms passed between reading the stored state and finishing the sync, and 18 ms went to rewriting the state. A command now rewrites it only once it is 10 s old.
+A count on 1,000 owners, with the owners' WAN but none for the analyst, in a build for tests on a busy machine (medians of 15 to 25):
+
+| Interface | Total, ms | Added to the query |
+| --- | --- | --- |
+| `vfq bench`, whose link adds 40 ms | 133 | |
+| Python | 95 | 1.0 |
+| The proxy | 98 | 1.0 |
+| `vfq query` | 238 | 150 |
+
+Python and the proxy keep a session, and `vfq query` opens one. In one traced run, about 100 ms passed between reading the stored state and finishing the sync, and 18 ms went to rewriting the state. A command now rewrites it only once it is 10 s old.
+The table is after that change, whose gain was not measured by itself.
 
 **The sync remains the largest gap.** It waits for a batch of nonces and a seal, for up to 150 ms by the timers. On a WAN, the connection adds three round trips and the sync one. A round is fresh by itself, so a
 command could start from a state without a nonce. That was not built: planning errors, pins, statements that ask no owner and a stale coordinator would each need a second attempt after a real sync.
