@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use tokio::time::timeout;
-use vfq_client::{ExclusionReason, FinalizationError, QueryOptions, QuerySettings, Session};
+use vfq_client::{
+    Answer, ExclusionReason, FinalizationError, QueryOptions, QuerySettings, Session,
+};
 use vfq_report::{Report, build_refusal_reports, build_reports, read_included_owners};
 
 use super::removed::ViewFlags;
@@ -95,37 +97,12 @@ impl QueryCommand {
         // This erases the progress line.
         drop(options);
         match result {
-            Ok(answer) if self.save.is_some() && answer.list_saved_proofs().is_none() => {
+            Ok(answer) => {
                 // The answer is printed while its checkpoint is fresh, and saved even if that fails.
                 let print_result =
                     self.output.print_reports(&build_reports(&answer, self.output.min_cell_count));
-                let cause =
-                    if can_defer_proofs { "owners append faster than they prove, so " } else { "" };
-                print_diagnostic(format!(
-                    "note: {cause}the answer is Committed until it is saved with the remaining row proofs"
-                ));
-                let certified = session.certify_answer(&answer, &self.build_options()?).await?;
-                if let Some(path) = &self.save {
-                    certified.with_masking(self.output.min_cell_count).save(path)?;
-                }
+                self.save_answer(session, &answer, can_defer_proofs).await?;
                 Ok(print_result?)
-            }
-            Ok(answer) => {
-                if let Some(path) = &self.save {
-                    session.replicate_checkpoints(&answer).await?;
-                    answer.save(path)?;
-                }
-                if let Some(path) = &self.save_pending {
-                    session.prepare_pending_answer(&answer).await?.save(path)?;
-                    if let Err(reason) = answer.check_certifiable() {
-                        print_diagnostic(format!(
-                            "warning: {}",
-                            FinalizationError::Uncertifiable(reason)
-                        ));
-                    }
-                }
-                let reports = build_reports(&answer, self.output.min_cell_count);
-                Ok(self.output.print_reports(&reports)?)
             }
             Err(error) => {
                 if let Some(reports) = build_refusal_reports(&error, self.output.min_cell_count) {
@@ -135,6 +112,37 @@ impl QueryCommand {
                 Err(locate_sql_error(error))
             }
         }
+    }
+
+    async fn save_answer(
+        &self,
+        session: &Session,
+        answer: &Answer,
+        can_defer_proofs: bool,
+    ) -> CommandResult {
+        match &self.save {
+            Some(path) if answer.list_saved_proofs().is_none() => {
+                let cause =
+                    if can_defer_proofs { "owners append faster than they prove, so " } else { "" };
+                print_diagnostic(format!(
+                    "note: {cause}the answer is Committed until it is saved with the remaining row proofs"
+                ));
+                let certified = session.certify_answer(answer, &self.build_options()?).await?;
+                return Ok(certified.with_masking(self.output.min_cell_count).save(path)?);
+            }
+            Some(path) => {
+                session.replicate_checkpoints(answer).await?;
+                answer.save(path)?;
+            }
+            None => {}
+        }
+        if let Some(path) = &self.save_pending {
+            session.prepare_pending_answer(answer).await?.save(path)?;
+            if let Err(reason) = answer.check_certifiable() {
+                print_diagnostic(format!("warning: {}", FinalizationError::Uncertifiable(reason)));
+            }
+        }
+        Ok(())
     }
 
     fn suggest_holders_only(&self, reports: &[Report]) {

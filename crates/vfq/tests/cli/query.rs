@@ -182,3 +182,13 @@ fn warns_of_omitted_subcodes_and_of_a_later_reset() {
     assert_eq!((&report["reset_since"], &report["warnings"][0]), (&json!([1]), &json!(warning)));
     assert!(report["warnings"][1].as_str().unwrap().contains("reset"), "{report}");
 }
+
+/// A save waits for the network and the disk, during which the answer's checkpoint would age.
+#[test]
+fn prints_an_answer_before_it_saves_it() {
+    let cluster = TestCluster::start("--owners 2");
+    let path = cluster.get_path("missing/answer.vfq");
+    let output = cluster.run_query(&["--save", &path], "SELECT COUNT(*) FROM records");
+    assert!(output.exit_code != Some(0) && output.stderr.contains(&path), "{}", output.stderr);
+    assert!(output.stdout.contains("checkpoint"), "{}", output.stdout);
+}
