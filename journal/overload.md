@@ -73,7 +73,7 @@ bandwidth cap were not tried.
 
 ## A larger cluster
 
-[`experiments/overload/run.sh`](../experiments/overload/run.sh) on an idle VM of 32 cores: 2,000 owners,
+`experiments/overload/run.sh` of commit `8be4733d` on an idle VM of 32 cores: 2,000 owners,
 14 coordinators, and 20 s at 1,000 queries/s between two times 10 s at 300. Commits `c6e0d2c` and `2ee36a8`
 ran alternately, three times each. Cells are ranges for the second 10 s at 1,000. At 300, the p99 was 500 to 690 ms before.
 

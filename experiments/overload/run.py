@@ -2,7 +2,7 @@
 
 Usage: run.py VFQ {none,registry,coordinator,owner} RATES SECONDS [BENCH_OPTION...]
 
-Prints the outcomes of the statements that were sent in each interval, and the errors.
+Prints the outcomes of the statements that were sent in each interval, and of each class.
 """
 
 import collections
@@ -45,7 +45,7 @@ def read_cpu_seconds(pid: int) -> float:
 
 def print_report(samples: list[dict[str, Any]]) -> None:
     intervals = collections.defaultdict(lambda: collections.defaultdict(list))
-    errors = collections.defaultdict(list)
+    totals = collections.defaultdict(list)
     for sample in samples:
         outcome = sample["outcome"]
         kind, detail = ("refused", "") if outcome == "refused" else next(iter(outcome.items()))
@@ -53,8 +53,8 @@ def print_report(samples: list[dict[str, Any]]) -> None:
         times[kind].append(sample["response_ms"])
         if kind == "verified":
             times["join"].append(detail["join_ms"])
-        else:
-            errors[kind + ": " + re.sub(r"\d+", "#", detail)[:200]].append(sample["response_ms"])
+        message = "" if kind == "verified" else re.sub(r"\d+", "#", detail)[:200]
+        totals[f"{sample['class']} {kind} {message}"].append(sample["response_ms"])
     for index, times in sorted(intervals.items()):
         figures = [
             f"{kind} {len(times[kind]) / INTERVAL_SECONDS:.0f}/s {format_percentiles(times[kind])}"
@@ -63,7 +63,7 @@ def print_report(samples: list[dict[str, Any]]) -> None:
         ]
         print(f"{index * INTERVAL_SECONDS} s", *figures, sep=", ", end=", ")
         print("join", format_percentiles(times["join"]))
-    for message, values in errors.items():
+    for message, values in sorted(totals.items()):
         print(len(values), format_percentiles(values), message)
 
 

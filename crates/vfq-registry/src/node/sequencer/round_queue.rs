@@ -104,6 +104,8 @@ struct LaneQueue {
     min_analyst_count: usize,
     /// The sum that is compared with [`OVERLOAD_BACKLOG_COUNT`].
     backlog_count: usize,
+    /// The most analysts that have had a backlog for a whole interval, since refusals began.
+    standing_analyst_count: u64,
     has_refused_in_interval: bool,
     /// The time at which the budget covers every earlier request.
     budget_time: Duration,
@@ -122,6 +124,7 @@ impl Default for RoundQueue {
             min_lengths: [0; 2],
             min_analyst_count: 0,
             backlog_count: 0,
+            standing_analyst_count: 0,
             has_refused_in_interval: false,
             budget_time: Duration::ZERO,
             latest_analyst: None,
@@ -180,15 +183,21 @@ impl RoundQueue {
         let cost_us = request.sum_mean_costs().min(limits.max_request_cost_us);
         // An analyst's own batch delays nobody else, so it may wait until others are refused too.
         let [own, others] = lane.requests.compute_waits(analyst, cost_us);
+        // The batches of a few analysts hardly delay a single fast request, and do not get it refused.
+        let is_single = index == Lane::Fast.index() && own.item_count == 0;
+        let standing_us = match is_single {
+            true => others.cost_us.min(lane.standing_analyst_count * cost_us),
+            false => others.cost_us,
+        };
         if others.cost_us >= limits.burst_capacity_us
-            || (lane.is_overloaded && others.cost_us >= lane.window.get_size_us() / 2)
-            || (lane.is_refusing && own.cost_us >= lane.window.get_size_us())
+            || (lane.is_overloaded && standing_us >= lane.window.get_size_us() / 2)
+            || (lane.is_refusing && own.cost_us >= lane.window.get_size_us() / 2)
             || others.item_count >= MAX_EARLIER_REQUESTS
             || own.item_count >= MAX_ANALYST_REQUESTS
         {
             lane.has_refused_in_interval |= others.cost_us > own.cost_us;
             // Coordinators then refuse every request, so the cause must not be this one's kind.
-            if index == Lane::Fast.index() && own.item_count == 0 {
+            if is_single {
                 return Ok(Admission::QueueFull);
             }
             let reason = "the analyst's share of the next rounds is full";
@@ -286,6 +295,8 @@ impl LaneQueue {
         let is_growing = self.backlog_count > 0 && latest >= previous;
         self.backlog_count = if other_count == 0 { 0 } else { self.backlog_count + other_count };
         self.is_refusing = std::mem::take(&mut self.has_refused_in_interval);
+        let earlier_count = if self.is_refusing { self.standing_analyst_count } else { 0 };
+        self.standing_analyst_count = earlier_count.max(self.min_analyst_count as u64);
         self.is_overloaded =
             self.is_refusing || (is_growing && self.backlog_count >= OVERLOAD_BACKLOG_COUNT);
         self.min_lengths = [latest, self.requests.len()];
