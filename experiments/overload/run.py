@@ -104,7 +104,9 @@ def main() -> None:
             --coordinators 4 --certifiers 0 --analysts 200 --no-audit --update-rate 10 --wan"""
         try:
             extra_settings = os.environ.get("CLUSTER_OPTIONS", "").split()
-            run_command(vfq, "cluster", "up", "--dir", directory, *settings.split(), *extra_settings)
+            run_command(
+                vfq, "cluster", "up", "--dir", directory, *settings.split(), *extra_settings
+            )
             run_load(vfq, directory, bottleneck, options)
         finally:
             run_command(vfq, "cluster", "down", "--dir", directory)

@@ -401,6 +401,15 @@ fn request_that_no_round_lists_is_refused_at_the_deadline_that_its_admission_nam
 }
 
 #[test]
+fn floods_of_three_analysts_get_no_single_request_refused() {
+    let (owners, others) =
+        (Owners { pause_ms: 12_000..12_400, ..Owners::new(500) }, spread_over_analysts(300));
+    let flooders = vec![0, 1_000, 1_001];
+    let totals = owners.run_load(|now_ms| [flooders.clone(), others(now_ms)].concat());
+    assert!(totals.refused_counts.keys().eq(&flooders), "{:?}", totals.refused_counts);
+}
+
+#[test]
 fn admission_is_normal_a_second_after_a_fault() {
     let (normal, peak) = (Owners::new(1_000), spread_over_analysts(300));
     for owners in [
