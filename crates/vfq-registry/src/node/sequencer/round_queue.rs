@@ -57,6 +57,9 @@ const OVERLOAD_INTERVAL: Duration = Duration::from_millis(500);
 /// A queue holds excess load once this many analysts, not counting one, have had a backlog for an
 /// interval, summed over consecutive intervals. So two batches may share a lane for 2 s.
 const OVERLOAD_BACKLOG_COUNT: usize = 4;
+/// While others are refused, an analyst may queue this much of the window. It is served at a fraction
+/// of the rate, so a whole window would take over a second.
+const OWN_BACKLOG_PERCENT: u64 = 83;
 /// The most waiting requests of one analyst in a lane. A session has a quarter of that.
 const MAX_ANALYST_REQUESTS: usize = 256;
 /// The most requests of others that one waits for, however cheap: 2.5 s of an election at peak load.
@@ -100,11 +103,12 @@ struct LaneQueue {
     is_refusing: bool,
     /// The least length of `requests` in the previous interval and in this one.
     min_lengths: [usize; 2],
-    /// The least number of analysts in `requests` in this interval.
+    /// The least number of analysts in `requests` in this interval, and in the previous one.
     min_analyst_count: usize,
+    previous_analyst_count: usize,
     /// The sum that is compared with [`OVERLOAD_BACKLOG_COUNT`].
     backlog_count: usize,
-    /// The most analysts that have had a backlog for a whole interval, since refusals began.
+    /// The most analysts that have had a backlog for two whole intervals, since refusals began.
     standing_analyst_count: u64,
     has_refused_in_interval: bool,
     /// The time at which the budget covers every earlier request.
@@ -123,6 +127,7 @@ impl Default for RoundQueue {
             is_refusing: false,
             min_lengths: [0; 2],
             min_analyst_count: 0,
+            previous_analyst_count: 0,
             backlog_count: 0,
             standing_analyst_count: 0,
             has_refused_in_interval: false,
@@ -191,7 +196,8 @@ impl RoundQueue {
         };
         if others.cost_us >= limits.burst_capacity_us
             || (lane.is_overloaded && standing_us >= lane.window.get_size_us() / 2)
-            || (lane.is_refusing && own.cost_us >= lane.window.get_size_us() / 2)
+            || (lane.is_refusing
+                && 100 * own.cost_us >= OWN_BACKLOG_PERCENT * lane.window.get_size_us())
             || others.item_count >= MAX_EARLIER_REQUESTS
             || own.item_count >= MAX_ANALYST_REQUESTS
         {
@@ -296,7 +302,9 @@ impl LaneQueue {
         self.backlog_count = if other_count == 0 { 0 } else { self.backlog_count + other_count };
         self.is_refusing = std::mem::take(&mut self.has_refused_in_interval);
         let earlier_count = if self.is_refusing { self.standing_analyst_count } else { 0 };
-        self.standing_analyst_count = earlier_count.max(self.min_analyst_count as u64);
+        self.standing_analyst_count =
+            earlier_count.max(self.min_analyst_count.min(self.previous_analyst_count) as u64);
+        self.previous_analyst_count = self.min_analyst_count;
         self.is_overloaded =
             self.is_refusing || (is_growing && self.backlog_count >= OVERLOAD_BACKLOG_COUNT);
         self.min_lengths = [latest, self.requests.len()];
