@@ -3,7 +3,7 @@
 ## Problem
 
 At full size, a coordinator sent 37 MB/s without certifiers and 97 to 124 MB/s with them. An entry took 25 ms from being built to being logged without them, and 58 to 75 ms with them.
-The feed of an entry is about 600 kB for each of five certifiers, and it left at the speed of the network interface, directly ahead of the entry's submission and its blocks.
+(One coordinator had aborted before most of those runs.) The feed of an entry is about 600 kB for each of five certifiers, and it left at the speed of the network interface, directly ahead of the entry's submission and its blocks.
 
 ## Method
 

@@ -52,6 +52,20 @@ left the owners too little processor time in both networks, so neither tests hal
 the new rule, and in the second network its p99 was 5.2 to 5.7 s against 1.3 to 4.3 s. A likely cause is that short rounds take time from row proofs,
 which have a lower priority and which the leader does not see.
 
+## At full size
+
+One run of commit `d3c5f145` on [the 82 machines](full-size.md#eleventh-question) switched the length every 15 s. Each figure is the p50 of 11.5 s, in ms.
+
+| Length | p50 | Coordinators idle | Entries in a lane |
+| --- | --- | --- | --- |
+| 100 ms | 313, 305, 300 | 54% | 24 |
+| 50 ms | 334, 408, 425 | 46% | 31 |
+| 25 ms | 299, 368, 443 | 40% | 33 |
+| The rule, which chose about 70 ms | 289, 287, 298 | 54% | 32 |
+
+Two of the intervals at 50 ms had a burst. The last two columns are of the first intervals. **Shorter rounds gain nothing here.** They shorten the wait for the round and the median reply, but the last reply
+came at 174 ms with rounds of 25 ms, against 131. The slowest machine decides, and it has less time to spare. With 500 and 1,000 owners on fewer machines, short rounds did [gain 80 ms](feed-bursts.md).
+
 ## A sudden delay
 
 The window of admission is a throughput times the latency that a lane may have. When the [allowance](slow-parties.md#delay-that-does-not-depend-on-the-load)
