@@ -132,7 +132,7 @@ pub enum WaitReason {
     #[error(
         "answers exclude this owner until it has repeated the loads from before its reset; it had \
          {previous_row_count} rows, and has {row_count}. Load the remaining files in their original \
-         order, or run vfq owner accept-backup to give them up"
+         order and undo new ones, or run vfq owner accept-backup to publish the current rows"
     )]
     Reload { row_count: u64, previous_row_count: u64 },
 }

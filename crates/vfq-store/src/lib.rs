@@ -15,6 +15,7 @@ mod load_list;
 mod outcome;
 mod position;
 mod refusal;
+mod reload;
 mod row_log;
 mod row_store;
 mod stored_rows;
@@ -34,12 +35,13 @@ pub use engine::{
 pub use error::{RowLoss, StoreError};
 pub use format::patient_spelling::PatientSpelling;
 pub use load::{ContentHasher, LoadId, StoredLoad};
-pub use load_history::{LoadDigest, LoadHistory, Reload};
+pub use load_history::{LoadDigest, LoadHistory};
 pub use outcome::{
     DateChange, DiscardedLoads, LoadOutcome, LoadSummary, Plan, UndoOutcome, Violation,
 };
 pub use position::Position;
 pub use refusal::Refusal;
+pub use reload::Reload;
 pub use row_log::{RowHasher, RowLogRange};
 pub use row_store::{LoggedResets, RowStore, SchemaVersion, UnloggedAttribute, VoidedRoot};
 pub use stored_rows::StoredRows;

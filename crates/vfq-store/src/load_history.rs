@@ -13,6 +13,7 @@ use vfq_core::root::{OwnerRoot, RELOAD_MARKER};
 use crate::format::{KeyStorage, LoadKind};
 use crate::load_list::LoadEntry;
 use crate::position::Position;
+use crate::reload::{InputSummary, Reload};
 use crate::row_log::{RowHasher, RowLogRange};
 use crate::stored_rows::StoredRows;
 
@@ -49,19 +50,10 @@ struct Extension {
     empty_list_count: u32,
     /// See [`LoadHistory::get_erased_list_end`].
     erased_list_end: u64,
-    /// See [`StoredRows::hash_boundary_inputs`].
-    boundary_digest: Option<u64>,
+    /// Of the confirmed loads, unless there is a `reload`.
+    inputs: Option<InputSummary>,
     /// With it, [`RELOAD_MARKER`] follows the extension.
     reload: Option<Reload>,
-}
-
-/// The loads that an owner has to repeat, because its directory was empty at a reset.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Reload {
-    /// The end of the loads that were confirmed before the reset.
-    pub end: Position,
-    /// Their [`StoredRows::hash_boundary_inputs`]. Roots of format 4 have none.
-    boundary_digest: Option<u64>,
 }
 
 /// Identifies the content of the loads up to a position.
@@ -113,7 +105,7 @@ impl LoadHistory {
                     .map_or(0, |index| rows.count_empty_lists(index)),
                 erased_list_end: legacy_change_count
                     .map_or(0, |index| rows.find_erased_list_end(index)),
-                boundary_digest: rows.hash_boundary_inputs(hasher, end),
+                inputs: rows.summarize_inputs(hasher, end).and_then(|mut prefixes| prefixes.pop()),
                 reload: None,
             },
         }
@@ -122,12 +114,17 @@ impl LoadHistory {
     /// Returns the history of a root that still awaits `reload`, if there is one.
     pub fn with_reload(mut self, reload: Option<Reload>) -> Self {
         self.extension.reload = reload;
+        self.extension.inputs.take_if(|_| reload.is_some());
         self
     }
 
     /// Returns the loads that `root` still awaits.
     pub fn get_reload(root: &OwnerRoot) -> Option<Reload> {
         Self::from_root(root).extension.reload
+    }
+
+    pub(crate) fn get_input_summary(root: &OwnerRoot) -> Option<InputSummary> {
+        Self::from_root(root).extension.inputs
     }
 
     /// Decodes the history of `root`. That of an earlier format is empty.
@@ -182,23 +179,6 @@ impl LoadHistory {
     /// Returns whether the root omits confirmed loads, and identifies them.
     pub fn has_target(&self) -> bool {
         self.extension.target.is_some()
-    }
-}
-
-impl Reload {
-    /// Returns the confirmed loads of the `voided` root, unless they leave no live row.
-    pub fn from_voided_root(voided: &OwnerRoot) -> Option<Self> {
-        let end = LoadDigest::from_root(voided).position;
-        let boundary_digest = LoadHistory::from_root(voided).extension.boundary_digest;
-        (end.count_live_rows() > 0).then_some(Self { end, boundary_digest })
-    }
-
-    /// Returns whether the loads up to `position` make as many changes as the awaited ones, or
-    /// start and end with the same inputs. The operator has then omitted only loads between those.
-    pub fn is_complete(self, rows: &StoredRows, hasher: &RowHasher, position: Position) -> bool {
-        position.covers(self.end)
-            || self.boundary_digest.is_some()
-                && self.boundary_digest == rows.hash_boundary_inputs(hasher, position)
     }
 }
 
@@ -272,18 +252,6 @@ pub(crate) fn hash_retractions<'a>(
 }
 
 impl StoredRows {
-    /// Returns a keyed hash of the inputs of the first and the last load up to `end`, if both have one.
-    fn hash_boundary_inputs(&self, hasher: &RowHasher, end: Position) -> Option<u64> {
-        let loads = self.loads.get_chain().iter();
-        let loads = loads.filter(|load| !load.is_empty() && end.covers(load.end));
-        let [first, last] = [loads.clone().next(), loads.clone().next_back()].map(|load| {
-            let load = load?;
-            Some((&load.header.source, load.get_declaration()?.input))
-        });
-        let hash = hasher.hash_secretly("vfq/boundary-inputs/v1", &(first?, last?));
-        Some(u64::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes")))
-    }
-
     /// Returns the end of the last list before `change_count` whose patients are erased, or 0.
     pub(crate) fn find_erased_list_end(&self, change_count: u64) -> u64 {
         let list = self.loads.iter().rfind(|load| {
@@ -347,8 +315,8 @@ mod tests {
                 legacy_change_count: Some(3 * MAX_ROW_COUNT),
                 empty_list_count: u32::MAX,
                 erased_list_end: 3 * MAX_ROW_COUNT,
-                boundary_digest: Some(u64::MAX),
-                reload: Some(Reload { end: position, boundary_digest: Some(u64::MAX) }),
+                inputs: None,
+                reload: Some(Reload::create_largest(position)),
             },
         };
         assert!(history.to_bytes().len() <= MAX_LOAD_HISTORY_BYTES);

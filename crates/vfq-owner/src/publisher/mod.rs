@@ -142,8 +142,7 @@ impl Publisher {
         }
         let (max_row_count, attribute_count) = pending.find_limits();
         let (position, mut wait_reason) = select_position(&rows, max_row_count, &self.base, state);
-        let hasher = &self.context.identity.row_hasher;
-        let reload = reload.filter(|reload| !reload.is_complete(&rows, hasher, position));
+        let reload = self.find_incomplete_reload(reload, position).await?;
         let mut content = Content { position, attribute_count, reload };
         if let Some(root) = &self.base.root
             && self.rewrites.delays_rows(root, position.appended_count)

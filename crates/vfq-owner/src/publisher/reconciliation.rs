@@ -5,7 +5,9 @@ use std::time::Duration;
 use vfq_core::keys::Signable;
 use vfq_core::root::OwnerRoot;
 use vfq_core::state::{OwnerRecord, RootState};
-use vfq_store::{LoadDigest, LoadHistory, LoggedResets, Reload, RowStore, StoredRows, VoidedRoot};
+use vfq_store::{
+    LoadDigest, LoadHistory, LoggedResets, Position, Reload, RowStore, StoredRows, VoidedRoot,
+};
 use vfq_verify::VerifiedOwnerState;
 
 use super::Publisher;
@@ -21,6 +23,19 @@ use crate::workers::Queue;
 const TAKEOVER_DELAY: Duration = Duration::from_secs(5);
 
 impl Publisher {
+    /// Returns `reload`, unless the loads up to `position` complete it.
+    pub(super) async fn find_incomplete_reload(
+        &mut self,
+        reload: Option<Reload>,
+        position: Position,
+    ) -> Result<Option<Reload>, OwnerError> {
+        let Some(reload) = reload else { return Ok(None) };
+        let job = self.context.run_job(Queue::Disk, move |context| {
+            context.access_rows(|store| Ok(store.completes_reload(reload, position)?))
+        });
+        Ok((!job.await?).then_some(reload))
+    }
+
     /// Returns the stored rows and the loads that a reset awaits, or `None` if the owner can neither
     /// publish nor answer.
     pub(super) async fn reconcile_rows(

@@ -9,10 +9,11 @@ use vfq_files::FileError;
 use super::{RowStore, SchemaVersion};
 use crate::error::{RowLoss, StoreError};
 use crate::format::RowRecord;
-use crate::load_history::{LoadDigest, LoadHistory, Reload, hash_retractions};
+use crate::load_history::{LoadDigest, LoadHistory, hash_retractions};
 use crate::load_list::LoadEntry;
 use crate::outcome::DiscardedLoads;
 use crate::position::Position;
+use crate::reload::Reload;
 use crate::row_log::RowLogRange;
 
 /// What the log says about the resets of an owner.
@@ -168,6 +169,14 @@ impl RowStore {
         let reload = LoadHistory::get_reload(root)
             .or_else(|| Reload::from_voided_root(root).filter(|_| is_voided && was_empty));
         reload.filter(|_| self.log.accepted_reload_reset_count != self.log.passed_reset_count)
+    }
+
+    /// Returns whether the loads up to `position` start with the inputs or the changes of `reload`.
+    pub fn completes_reload(&self, reload: Reload, position: Position) -> Result<bool, FileError> {
+        let summaries = self.create_snapshot().summarize_inputs(&self.hasher, position);
+        Ok(reload.matches_inputs(&summaries.unwrap_or_default())
+            || position.covers(reload.end)
+                && reload.matches_changes(self.compute_load_digest(reload.end)?))
     }
 
     /// Ends the result of [`Self::find_reload`], and so gives up the loads that were not repeated.

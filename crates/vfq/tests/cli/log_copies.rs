@@ -218,6 +218,7 @@ fn owner_loads_rows_after_the_loss_of_a_reset_that_removed_some() {
     deployment.repeat_command(&format!("owner reset {STEWARD} 0"));
     deployment.start_server("clinic");
     deployment.ingest_text("clinic", "age\n3\n");
+    deployment.run_command("owner accept-backup --config clinic/owner.toml").assert_success();
     deployment.kill_server("clinic");
     deployment.replace_lost_majority();
     restart_coordinators(&mut deployment);

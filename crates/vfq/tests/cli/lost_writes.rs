@@ -111,6 +111,9 @@ impl Scenario {
         self.deployment.join_and_start(&["clinic"]);
         self.rows.retain(|row| row.owner != "clinic");
         self.load_row("clinic", None);
+        self.deployment
+            .run_command("owner accept-backup --config clinic/owner.toml")
+            .assert_success();
     }
 
     fn set_max_rows(&self, max_rows: usize) {

@@ -143,8 +143,7 @@ fn get_registry_status(clinic: &Clinic) -> String {
 #[test]
 fn owner_reset_with_an_empty_directory_waits_for_all_loads() {
     let files = [0..10, 10..30, 30..60];
-    // The second order starts with the last file, and the third takes back the middle one.
-    for indexes in [&[0, 1, 2][..], &[2, 1, 0], &[0, 2]] {
+    for indexes in [[0, 1, 2], [2, 1, 0], [0, 2, 1]] {
         let clinic = reset_with_empty_directory(&files);
         let (last_index, earlier_indexes) = indexes.split_last().unwrap();
         // Each command starts its own owner, so the reload survives restarts.
@@ -157,6 +156,44 @@ fn owner_reset_with_an_empty_directory_waits_for_all_loads() {
         ingest_claims(&clinic, files[*last_index].clone());
         assert_eq!(get_registry_status(&clinic), "active", "{indexes:?}");
     }
+}
+
+#[test]
+fn undone_and_new_loads_do_not_end_a_reload() {
+    let clinic = reset_with_empty_directory(&[0..10, 10..20]);
+    ingest_claims(&clinic, 0..10);
+    ingest_claims(&clinic, 100..130);
+    assert_eq!(get_registry_status(&clinic), "no_root");
+    clinic.run_command("undo 2").assert_success();
+    assert_eq!(get_registry_status(&clinic), "no_root");
+    ingest_claims(&clinic, 10..20);
+    assert_eq!(get_registry_status(&clinic), "active");
+}
+
+#[test]
+fn reload_needs_no_undone_or_superseded_load() {
+    let clinic = Clinic::start();
+    let ingest_export = |day: u32| {
+        let flags = format!("--id-column claim_id --mode replace --as-of 2026-01-0{day}");
+        clinic.ingest_text(&flags, &format_claims(0..10 * day)).assert_success();
+    };
+    (1..=2).for_each(ingest_export);
+    ingest_claims(&clinic, 100..102);
+    clinic.run_command("undo 3").assert_success();
+    clinic.kill_process();
+    clinic.delete_data();
+    reset_owner(&clinic);
+    ingest_export(2);
+    assert_eq!(get_registry_status(&clinic), "active");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a reload omits a file")]
+fn known_issue_reload_of_overlapping_files_waits_for_each() {
+    let clinic = reset_with_empty_directory(&[0..10, 10..30, 25..40]);
+    ingest_claims(&clinic, 0..10);
+    ingest_claims(&clinic, 25..40);
+    assert_eq!(get_registry_status(&clinic), "no_root", "known issue: a reload omits a file");
 }
 
 #[test]
