@@ -22,6 +22,8 @@ first one stays, because it gives the records without a key. Saved files fix the
 
 A plain scan [counts the zeros without a key](bugs/mask-ignores-rejected-rows-and-unkeyed-zeros.md) too.
 
+An outer aggregate also rests on [each test of each row](bugs/mask-ignores-case-conditions.md).
+
 **Limits.** A sum of rates with different denominators does not cancel later.
 
 **Cost.** One more patient scan for each masked sum or mean. With an outer `SELECT`, the groups are traced on one thread, and their traces are kept until it ends.

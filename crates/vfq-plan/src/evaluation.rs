@@ -246,13 +246,12 @@ impl BoundPlan {
                 (row, outputs.iter().map(|output| traces.trace_term(output.term)).collect())
             });
             let mut traced_rows = Vec::from_iter(inputs);
-            let rejected = groups.iter().filter(|it| it.evaluate_condition(having) == Ok(false));
-            let mut rejection_count = find_least_count(rejected.map(|group| {
-                GroupTraces::new(group, 0, &mut Differences::new(self)).count_rejection(having)
+            let tested = if having.is_true() { &[] } else { groups };
+            let mut test_count = find_least_count(tested.iter().map(|group| {
+                GroupTraces::new(group, 0, &mut Differences::new(self)).count_test(having)
             }));
             for outer in outer_selects {
-                traced_rows =
-                    outer.evaluate(traced_rows, &mut rejection_count, &mut differences)?;
+                traced_rows = outer.evaluate(traced_rows, &mut test_count, &mut differences)?;
             }
             rows = traced_rows.into_iter().map(|(row, _)| row).collect();
         }

@@ -14,26 +14,25 @@ use crate::record_counts::{TermTraces, find_least_count};
 use crate::term_values::{TermError, TermValues};
 
 impl OuterSelect {
-    /// `rejection_count` is the least [`TermTraces::count_rejection`] of the rows that any clause has
-    /// dropped so far.
+    /// `test_count` is the least [`TermTraces::count_test`] of the rows that any clause has tested so far.
     pub(crate) fn evaluate(
         &self,
         inputs: Vec<TracedRow>,
-        rejection_count: &mut u64,
+        test_count: &mut u64,
         differences: &mut Differences,
     ) -> Result<Vec<TracedRow>, TermError> {
         let mut rows = Vec::new();
         differences.set_row_count(inputs.len());
         for input in inputs {
             let mut row = Row::new(self, Some(&input), differences);
-            if select_row(&mut row, &self.filter, rejection_count)? {
+            if select_row(&mut row, &self.filter, test_count)? {
                 rows.push(row);
             }
         }
         if let Some(keys) = &self.groups {
-            rows = self.group_rows(&rows, keys, rejection_count, differences)?;
+            rows = self.group_rows(&rows, keys, test_count, differences)?;
         }
-        self.fill_windows(&mut rows, *rejection_count, differences)?;
+        self.fill_windows(&mut rows, *test_count, differences)?;
         let [offset, limit] = convert_row_range(self.offset, self.limit);
         let indexes = sort_rows(&rows, &self.order)?.concat().into_iter().skip(offset).take(limit);
         indexes.map(|index| rows[index].build_result(&self.outputs)).collect()
@@ -45,14 +44,14 @@ impl OuterSelect {
         &'a self,
         rows: &[Row<'a>],
         keys: &[Term],
-        rejection_count: &mut u64,
+        test_count: &mut u64,
         differences: &mut Differences,
     ) -> Result<Vec<Row<'a>>, TermError> {
         let mut groups = partition_rows(rows, keys)?;
         if keys.is_empty() && groups.is_empty() {
             groups.push(Vec::new());
         }
-        let (mut results, input_rejection_count) = (Vec::new(), *rejection_count);
+        let (mut results, input_test_count) = (Vec::new(), *test_count);
         differences.set_row_count(groups.len());
         for indexes in groups {
             let members = || indexes.iter().map(|&index| &rows[index]);
@@ -69,17 +68,13 @@ impl OuterSelect {
             for (cell, column) in result.columns.iter_mut().zip(&self.columns) {
                 if let OuterColumn::Aggregate(aggregate) = column {
                     let key_count;
-                    (*cell, key_count) = compute_aggregate(
-                        aggregate,
-                        members(),
-                        input_rejection_count,
-                        differences,
-                    )?;
+                    (*cell, key_count) =
+                        compute_aggregate(aggregate, members(), input_test_count, differences)?;
                     result.group_count = find_least_count([result.group_count, key_count]);
                 }
             }
             result.evaluate_formulas(differences);
-            if select_row(&mut result, &self.having, rejection_count)? {
+            if select_row(&mut result, &self.having, test_count)? {
                 results.push(result);
             }
         }
@@ -90,7 +85,7 @@ impl OuterSelect {
     fn fill_windows(
         &self,
         rows: &mut [Row],
-        rejection_count: u64,
+        test_count: u64,
         differences: &mut Differences,
     ) -> Result<(), TermError> {
         let mut has_window = false;
@@ -102,7 +97,7 @@ impl OuterSelect {
                 let (mut cell, key_count) = compute_aggregate(
                     aggregate,
                     indexes.iter().map(|&index| &rows[index]),
-                    rejection_count,
+                    test_count,
                     differences,
                 )?;
                 cell.trace.reads_window = true;
@@ -124,15 +119,14 @@ impl OuterSelect {
 fn select_row(
     row: &mut Row,
     condition: &Predicate<HavingColumn>,
-    rejection_count: &mut u64,
+    test_count: &mut u64,
 ) -> Result<bool, TermError> {
     let is_selected = row.evaluate_condition(condition)?;
     if is_selected {
         row.selection_count =
             find_least_count([row.selection_count, row.count_selection(condition)]);
-    } else {
-        *rejection_count = find_least_count([*rejection_count, row.count_rejection(condition)]);
     }
+    *test_count = find_least_count([*test_count, row.count_test(condition)]);
     Ok(is_selected)
 }
 

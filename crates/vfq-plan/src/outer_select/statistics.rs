@@ -11,38 +11,32 @@ use crate::record_counts::{TermTraces, Trace, find_least_count};
 use crate::term_values::{TermError, TermValues};
 
 /// A sum, a mean or a dispersion rests on the patients of its values other than 0, a quantile on those
-/// of the values that it selects, and a count of rows on none. Each also rests on the values by which
-/// its rows are selected. If no value selects any, the result is not masked for that, and so reveals
-/// that every test has failed. It then rests on each rejected row, or on `rejection_count` for those of
-/// earlier clauses. Also returns the patients of the groups whose keys the result describes.
+/// of the values that it selects, and a count of rows on none. Each also rests on every test of a row
+/// by itself, whatever its outcome, because the other rows' outcomes can be known. `test_count` has
+/// the tests of earlier clauses. Also returns the patients of the groups whose keys the result describes.
 pub fn compute_aggregate<'a, 'b: 'a>(
     RowAggregate { statistic, operand, filter }: &RowAggregate,
     rows: impl Iterator<Item = &'a Row<'b>>,
-    mut rejection_count: u64,
+    mut test_count: u64,
     differences: &mut Differences,
 ) -> Result<(TracedCell, u64), TermError> {
-    let (mut values, mut selection_counts, mut group_counts) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut values, mut group_counts, mut null_count) = (Vec::new(), Vec::new(), 0);
     let is_count = matches!(statistic, Statistic::Count | Statistic::CountDistinct);
-    let mut null_count = 0;
     for row in rows {
+        test_count = find_least_count([test_count, row.count_test(filter)]);
         if !row.evaluate_condition(filter)? {
-            rejection_count = find_least_count([rejection_count, row.count_rejection(filter)]);
             continue;
         }
         let (cell, trace) = (row.evaluate_term(*operand)?, row.trace_term(*operand));
-        // An aggregate selects the rows in which its formula is not NULL.
-        let operand_count = if trace.is_formula { trace.count } else { 0 };
-        if cell == Cell::Null {
-            null_count = find_least_count([null_count, operand_count]);
-            continue;
+        test_count = find_least_count([test_count, trace.test_count]);
+        // An aggregate tests whether its formula is NULL.
+        if trace.is_formula && (is_count || cell == Cell::Null) {
+            null_count = find_least_count([null_count, trace.count]);
         }
-        selection_counts.push(find_least_count([
-            row.selection_count,
-            row.count_selection(filter),
-            if is_count { operand_count } else { 0 },
-        ]));
-        group_counts.push(if trace.reads_key { row.group_count } else { 0 });
-        values.push(TracedCell { cell, trace });
+        if cell != Cell::Null {
+            group_counts.push(if trace.reads_key { row.group_count } else { 0 });
+            values.push(TracedCell { cell, trace });
+        }
     }
     let mut key_count = 0;
     if !is_count && group_counts.iter().any(|&count| count > 0) {
@@ -51,14 +45,12 @@ pub fn compute_aggregate<'a, 'b: 'a>(
         key_count = compute_statistic(*statistic, keys.collect(), differences)?.trace.count;
     }
     let mut result = compute_statistic(*statistic, values, differences)?;
-    let selection_count =
-        differences.unite_counts(selection_counts.into_iter().map(|it| (it, false)));
     if is_count || result.trace.count == 0 {
-        rejection_count = find_least_count([rejection_count, null_count]);
+        test_count = find_least_count([test_count, null_count]);
     }
-    let selection_count = if selection_count > 0 { selection_count } else { rejection_count };
-    result.trace.count = find_least_count([result.trace.count, selection_count]);
-    result.trace.is_formula |= selection_count > 0;
+    result.trace.count = find_least_count([result.trace.count, test_count]);
+    result.trace.test_count = test_count;
+    result.trace.is_formula |= test_count > 0;
     Ok((result, key_count))
 }
 

@@ -29,6 +29,8 @@ pub(super) struct Trace {
     pub reads_key: bool,
     /// Whether the value is a count of records or patients, or an outer sum of those.
     is_count: bool,
+    /// The least [`TermTraces::count_test`] of the conditions that have decided the value.
+    pub test_count: u64,
 }
 
 impl Trace {
@@ -42,6 +44,7 @@ impl Trace {
             is_formula: false,
             reads_key: false,
             is_count: false,
+            test_count: 0,
         }
     }
 
@@ -113,6 +116,7 @@ pub(super) trait TermTraces {
         differences: &mut Differences,
     ) -> Trace {
         let (mut operands, mut remaining_counts) = (operation.list_operands(), Vec::new());
+        let mut test_counts = Vec::new();
         let mut reads_key = operands.iter().any(|&term| self.reads_key(term));
         let get_product = |term| self.trace_term(term).product;
         let cell = self.get_cell(Term::Formula(index));
@@ -125,6 +129,7 @@ pub(super) trait TermTraces {
                 operands.clear();
                 let branch = branches.iter().find(|(condition, _)| {
                     operands.extend(condition.columns().into_iter().flat_map(HavingColumn::terms));
+                    test_counts.push(self.count_test(condition));
                     self.get_values().evaluate_condition(condition) != Ok(false)
                 });
                 operands.extend(branch.map(|branch| branch.1));
@@ -155,6 +160,7 @@ pub(super) trait TermTraces {
             is_formula: true,
             reads_key,
             is_count: false,
+            test_count: find_least_count(traces().map(|trace| trace.test_count).chain(test_counts)),
         }
     }
 
@@ -178,8 +184,11 @@ pub(super) trait TermTraces {
         }
     }
 
-    /// The same if `condition` fails.
-    fn count_rejection(&self, condition: &Predicate<HavingColumn>) -> u64 {
+    /// Returns the count of the values about which the outcome of `condition` reveals something,
+    /// whether it holds or fails.
+    fn count_test(&self, condition: &Predicate<HavingColumn>) -> u64 {
+        let holds = |it: &Predicate<_>| self.get_values().evaluate_condition(it) == Ok(true);
+        let outcome = holds(condition);
         match condition {
             Predicate::In(column, set) => match (self.count_selection(condition), *column) {
                 // A mask itself reveals that a count is below the threshold, and so below any higher bound.
@@ -188,11 +197,11 @@ pub(super) trait TermTraces {
                         |(term, constant, sign): (_, _, i64)| {
                             let is_bound = self.get_trace(term)?.is_count
                                 && matches!(constant, Term::Constant { .. })
-                                && !set.contains(&sign.into());
+                                && set.contains(&sign.into()) == outcome;
                             let limit = self.get_cell(constant).to_float().filter(|_| is_bound)?;
-                            let is_inclusive = set.contains(&0.into());
+                            let is_inclusive = set.contains(&0.into()) == outcome;
                             let bound =
-                                if is_inclusive { limit.ceil() } else { limit.floor() + 1.0 };
+                                if is_inclusive { limit.floor() + 1.0 } else { limit.ceil() };
                             (self.get_cell(term).to_float()? < bound).then_some(bound as u64)
                         },
                     );
@@ -200,14 +209,15 @@ pub(super) trait TermTraces {
                 }
                 (count, _) => count,
             },
-            Predicate::Or(operands) => {
-                find_least_count(operands.iter().map(|operand| self.count_rejection(operand)))
-            }
-            Predicate::And(operands) => {
-                let fails =
-                    |it: &&Predicate<_>| self.get_values().evaluate_condition(it) == Ok(false);
-                let counts = operands.iter().filter(fails).map(|it| self.count_rejection(it));
-                counts.max_by_key(|&count| (count == 0, count)).unwrap_or(0)
+            Predicate::And(operands) | Predicate::Or(operands) => {
+                let causes = operands.iter().filter(|operand| holds(operand) == outcome);
+                let counts = causes.map(|operand| self.count_test(operand));
+                if outcome == matches!(condition, Predicate::And(_)) {
+                    find_least_count(counts)
+                } else {
+                    // The operand that reveals the least explains the outcome.
+                    counts.max_by_key(|&count| (count == 0, count)).unwrap_or(0)
+                }
             }
         }
     }

@@ -292,14 +292,46 @@ fn mask_hides_which_count_a_small_group_has() {
             format!("SELECT COUNT(*) FROM ({groups} HAVING COUNT(*) = {count}) t"),
             format!("SELECT COUNT(*) FROM (SELECT n FROM ({groups}) t WHERE n = {count}) u"),
             format!("SELECT COUNT(NULLIF(n, {count})) FROM ({groups}) t WHERE age = 40"),
+            format!("SELECT COUNT(NULLIF(n, {count})) FROM ({groups}) t"),
+            format!("SELECT COUNT(*) FROM ({groups}) t WHERE n <> {count}"),
+            format!("SELECT COUNT(*) FROM ({groups}) t WHERE n = {count} OR n = 40"),
+            format!("SELECT SUM(n) FROM ({groups} HAVING COUNT(*) >= {count}) t"),
+            format!("SELECT SUM(CASE WHEN n = {count} THEN 1 ELSE 0 END) FROM ({groups}) t"),
+            format!("SELECT MAX(CASE WHEN n = {count} THEN 1 ELSE 0 END) FROM ({groups}) t"),
+            format!("SELECT AVG(1 + CASE WHEN n >= {count} THEN 1 ELSE 2 END) FROM ({groups}) t"),
+            format!(
+                "SELECT SUM(CASE WHEN n = {count} THEN 1 ELSE 0 END) OVER () FROM ({groups}) t"
+            ),
+            format!(
+                "SELECT SUM(hit) FROM (SELECT age, CASE WHEN COUNT(*) = {count} THEN 1 ELSE 0 END \
+                 AS hit FROM records GROUP BY age) t"
+            ),
         ] {
             assert!(is_masked(&sql), "{sql}");
         }
     }
-    for condition in ["n = 11", "n > 10", "n >= 100", "age = 20 AND n = 4", "age = 99", "n = 0"] {
+    for condition in
+        ["n = 11", "n > 10", "n >= 100", "n < 35", "age = 20 AND n = 4", "age = 99", "n = 0"]
+    {
         let sql = format!("SELECT COUNT(*) FROM ({groups}) t WHERE {condition}");
         assert!(!is_masked(&sql), "{sql}");
     }
+    let sql = format!("SELECT SUM(CASE WHEN n > 10 THEN n ELSE 0 END) FROM ({groups}) t");
+    assert!(!is_masked(&sql), "{sql}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: arithmetic tests a small count")]
+fn known_issue_mask_hides_a_count_that_arithmetic_tests() {
+    let owner = Owner::new([(20, 100); 30].into_iter().chain([(40, 100); 3]));
+    let [wrong_guess, right_guess] = [2, 3].map(|count| {
+        let sql = format!(
+            "SELECT SUM(ROUND(1 / (1 + 9 * (n - {count}) * (n - {count})))) \
+             FROM (SELECT COUNT(*) AS n FROM records GROUP BY age) t"
+        );
+        owner.list_masking_counts(&sql)[0] < 11
+    });
+    assert_eq!(wrong_guess, right_guess, "known issue: arithmetic tests a small count");
 }
 
 #[test]
