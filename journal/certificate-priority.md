@@ -49,4 +49,4 @@ runs again within about ten time slices, and so does one of the row proofs that 
 
 ## What remains
 
-Analysts that keep all of an owner's slots for row proofs busy leave its certificates about a tenth of the cores (computed). That suffices for typical traffic, but not for the costliest that the budgets admit.
+Analysts that keep all of an owner's slots for row proofs busy starved its certificates. So row proofs [take their niceness](bugs/row-proofs-starve-certificates.md) while one is late.

@@ -54,6 +54,8 @@ pub struct WorkerPool {
     save_proof: ProofQueue,
     bulk_proof: ProofQueue,
     certificate: ProofQueue,
+    /// Each late certificate holds a clone.
+    late_certificates: Arc<()>,
     /// A listing holds one from its download to the end of its proof, which bounds their memory.
     pub(crate) listing_permits: Semaphore,
 }
@@ -88,7 +90,6 @@ impl WorkerPool {
         let foreground = JobQueue::new("owner-work", thread_count, || {});
         let thread_count = foreground.threads.current_num_threads();
         let enter_background = || lower_thread_priority(BACKGROUND_NICENESS);
-        let enter_bulk = || lower_thread_priority(BULK_PROOF_NICENESS);
         let background = JobQueue::new("owner-merge", thread_count, enter_background);
         background.threads.spawn(vfq_row_proof::prepare_prover);
         Arc::new(Self {
@@ -96,13 +97,14 @@ impl WorkerPool {
             journal_memory: JournalMemory::default(),
             foreground,
             background,
-            interactive_proof: ProofQueue::new("owner-proof", thread_count, enter_background),
-            costly_proof: ProofQueue::new("owner-proof", thread_count, enter_background),
-            small_proof: ProofQueue::new("owner-proof", thread_count, enter_background),
+            interactive_proof: ProofQueue::new("owner-proof", thread_count),
+            costly_proof: ProofQueue::new("owner-proof", thread_count),
+            small_proof: ProofQueue::new("owner-proof", thread_count),
             idle_threads: Arc::default(),
-            save_proof: ProofQueue::new("owner-save", thread_count, enter_background),
-            bulk_proof: ProofQueue::new("owner-bulk", thread_count, enter_bulk),
-            certificate: ProofQueue::new("owner-certify", thread_count, enter_bulk),
+            save_proof: ProofQueue::new("owner-save", thread_count),
+            bulk_proof: ProofQueue::new("owner-bulk", thread_count),
+            certificate: ProofQueue::new("owner-certify", thread_count),
+            late_certificates: Arc::default(),
             listing_permits: Semaphore::new(thread_count.max(MIN_CONCURRENT_LISTINGS)),
             disk: BlockingThreads::start_permanent("owner-disk", DISK_THREAD_COUNT),
             slow_lane: BlockingThreads::new(
@@ -123,6 +125,12 @@ impl WorkerPool {
         self.slow_lane.get_handle().clone()
     }
 
+    /// While the result lives, new row proofs have the niceness of certificates. That has the effect
+    /// of a higher priority for a running certificate, which an unprivileged thread cannot get.
+    pub(crate) fn mark_certificate_late(&self) -> Arc<()> {
+        self.late_certificates.clone()
+    }
+
     /// Queues `job` on [`Queue::Disk`] without waiting for it.
     pub(crate) fn spawn_disk_job(&self, job: impl FnOnce() + Send + 'static) {
         self.disk.get_handle().spawn_blocking(job);
@@ -135,6 +143,8 @@ impl WorkerPool {
         queue: Queue,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
+        let is_late = || Arc::strong_count(&self.late_certificates) > 1;
+        let mut reuses_thread = false;
         let (threads, permit) = match queue {
             Queue::Foreground => self.foreground.acquire_threads().await,
             Queue::Background => self.background.acquire_threads().await,
@@ -142,20 +152,20 @@ impl WorkerPool {
                 let result = self.disk.get_handle().spawn_blocking(job).await;
                 return result.unwrap_or_else(|error| resume_unwind(error.into_panic()));
             }
-            Queue::InteractiveProof => self.interactive_proof.acquire_threads().await,
-            Queue::CostlyProof => self.costly_proof.acquire_threads().await,
+            Queue::InteractiveProof => self.interactive_proof.acquire_threads(is_late).await,
+            Queue::CostlyProof => self.costly_proof.acquire_threads(is_late).await,
             Queue::SmallProof => {
                 let permit = acquire_permit(&self.small_proof.permits).await;
-                let idle = self.idle_threads.lock().pop();
-                (idle.unwrap_or_else(|| self.small_proof.start_threads(1)), permit)
+                reuses_thread = !is_late();
+                let idle = reuses_thread.then(|| self.idle_threads.lock().pop()).flatten();
+                (idle.unwrap_or_else(|| self.small_proof.start_threads(1, !reuses_thread)), permit)
             }
-            Queue::SaveProof => self.save_proof.acquire_threads().await,
-            Queue::BulkProof => self.bulk_proof.acquire_threads().await,
-            Queue::Certificate => self.certificate.acquire_threads().await,
+            Queue::SaveProof => self.save_proof.acquire_threads(is_late).await,
+            Queue::BulkProof => self.bulk_proof.acquire_threads(|| true).await,
+            Queue::Certificate => self.certificate.acquire_threads(|| true).await,
         };
         let (sender, receiver) = oneshot::channel();
-        let reused = matches!(queue, Queue::SmallProof)
-            .then(|| (self.idle_threads.clone(), threads.clone()));
+        let reused = reuses_thread.then(|| (self.idle_threads.clone(), threads.clone()));
         threads.spawn(move || {
             let result = job();
             reused
@@ -189,7 +199,6 @@ struct JobQueue {
 struct ProofQueue {
     name: &'static str,
     thread_count: usize,
-    initialize_thread: fn(),
     permit_count: usize,
     permits: Arc<Semaphore>,
 }
@@ -207,26 +216,28 @@ impl JobQueue {
 }
 
 impl ProofQueue {
-    fn new(name: &'static str, thread_count: usize, initialize_thread: fn()) -> Self {
+    fn new(name: &'static str, thread_count: usize) -> Self {
         let permit_count = thread_count.max(MIN_CONCURRENT_PROOFS);
         let permits = Arc::new(Semaphore::new(permit_count));
-        Self { name, thread_count, initialize_thread, permit_count, permits }
+        Self { name, thread_count, permit_count, permits }
     }
 
     /// Divides `thread_count` by the number of running jobs, so a lone job gets every core.
-    async fn acquire_threads(&self) -> (Arc<ThreadPool>, OwnedSemaphorePermit) {
+    async fn acquire_threads(
+        &self,
+        is_bulk: impl Fn() -> bool,
+    ) -> (Arc<ThreadPool>, OwnedSemaphorePermit) {
         let permit = acquire_permit(&self.permits).await;
         let job_count = self.permit_count - self.permits.available_permits();
         let thread_count = self.thread_count.div_ceil(job_count);
-        (self.start_threads(thread_count), permit)
+        (self.start_threads(thread_count, is_bulk()), permit)
     }
 
     /// A job must catch the panics of its proof. Any other one aborts the process when it leaves the job.
-    fn start_threads(&self, thread_count: usize) -> Arc<ThreadPool> {
-        let initialize_thread = self.initialize_thread;
+    fn start_threads(&self, thread_count: usize, is_bulk: bool) -> Arc<ThreadPool> {
         start_threads(self.name, thread_count, move || {
             vfq_panic::enter_request_thread();
-            initialize_thread();
+            lower_thread_priority(if is_bulk { BULK_PROOF_NICENESS } else { BACKGROUND_NICENESS });
         })
     }
 }
@@ -320,6 +331,21 @@ mod tests {
         // Linux has no niceness above 19.
         assert!(others.iter().all(|&other| niceness > other.min(18)), "{niceness}, {others:?}");
         assert!(niceness <= own_niceness + 10, "analysts can starve niceness {niceness}");
+    }
+
+    #[tokio::test]
+    async fn row_proofs_rank_with_a_certificate_only_while_it_is_late() {
+        let workers = WorkerPool::new(1);
+        let bulk_niceness = workers.run_job(Queue::Certificate, get_niceness).await;
+        for queue in
+            [Queue::InteractiveProof, Queue::CostlyProof, Queue::SmallProof, Queue::SaveProof]
+        {
+            let usual_niceness = workers.run_job(queue, get_niceness).await;
+            let late_certificate = workers.mark_certificate_late();
+            assert_eq!(workers.run_job(queue, get_niceness).await, bulk_niceness);
+            drop(late_certificate);
+            assert_eq!(workers.run_job(queue, get_niceness).await, usual_niceness);
+        }
     }
 
     #[tokio::test]

@@ -17,7 +17,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use vfq_core::attestation::PeriodNumber;
 use vfq_core::ids::MemberId;
 use vfq_core::keys::PublicKey;
 use vfq_net::Link;
@@ -93,8 +94,8 @@ pub async fn certify_periods(context: Arc<Context>) {
             };
             tokio::join!(
                 join_all(settings.certifiers.iter().map(poll_certifier)),
-                prove_listings(context, settings, Quorum::Majority),
-                prove_listings(context, settings, Quorum::Minority),
+                prove_listings(context, settings, clock, Quorum::Majority),
+                prove_listings(context, settings, clock, Quorum::Minority),
             )
         };
         let is_changed = |state: &Option<VerifiedOwnerState>| {
@@ -149,6 +150,13 @@ impl Settings {
         let age = Duration::from_millis(clock_ms % self.period.as_millis() as u64);
         let interval = (age.saturating_sub(CLOSING_TIME) / 2).min(self.period / 4);
         interval.min(self.period - age).max(self.get_min_poll_interval())
+    }
+
+    /// Returns the time from `clock_ms` until the certificates of `period` are late, one period after
+    /// its end. The deadline follows two periods later.
+    fn get_slack(&self, period: PeriodNumber, clock_ms: u64) -> Duration {
+        let late_ms = period.saturating_add(2).saturating_mul(self.period.as_millis() as u64);
+        Duration::from_millis(late_ms.saturating_sub(clock_ms))
     }
 
     /// Returns the time for which replies and certificates stay in memory.
@@ -222,7 +230,12 @@ async fn follow_certifier(
 
 /// Proves the listings that have `quorum`, one at a time. So whatever a minority of certifiers
 /// lists, it does not delay the listing of the others.
-async fn prove_listings(context: &Arc<Context>, settings: &Settings, quorum: Quorum) {
+async fn prove_listings(
+    context: &Arc<Context>,
+    settings: &Settings,
+    clock: &RegistryClock,
+    quorum: Quorum,
+) {
     let schedule = &context.certification;
     let (mut changes, interval) = (schedule.subscribe(), settings.get_min_poll_interval());
     loop {
@@ -237,10 +250,19 @@ async fn prove_listings(context: &Arc<Context>, settings: &Settings, quorum: Quo
             timeout(interval, changes.changed()).await.ok();
             continue;
         };
+        let slack = settings.get_slack(job.due.0, clock.estimate_clock_ms());
+        let mark_late = async {
+            sleep(slack).await;
+            let _late_certificate = context.workers.mark_certificate_late();
+            std::future::pending().await
+        };
         let (start_time, proof) =
             (Instant::now(), prove_listing(context, settings, &mut job, quorum));
         let result = match (quorum, settings.get_retention()) {
-            (Quorum::Majority, _) => proof.await,
+            (Quorum::Majority, _) => tokio::select! {
+                result = proof => result,
+                result = mark_late => result,
+            },
             (Quorum::Minority, limit) => {
                 timeout(limit, proof).await.unwrap_or(Err(CertificationError::Timeout(limit)))
             }
