@@ -6,3 +6,4 @@
 - **Fix:** It also needs [the file that `party init` writes](../recovery-evidence.md#the-first-network-file) when it generates the key.
 - **Tests:** `empty_nodes_with_the_first_network_file_sign_no_fork`.
 - **Cost:** A new network needs node keys from this release.
+  `party join` warns of other keys, which a model tester of answers found to fail without naming the cause.

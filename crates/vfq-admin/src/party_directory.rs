@@ -40,6 +40,8 @@ pub struct JoinOutcome {
     pub config_file: PathBuf,
     /// Whether the key of a rotation has replaced the previous one.
     pub has_new_key: bool,
+    /// Whether a node has joined a new network without the file that shows where its key was generated.
+    pub lacks_origin_marker: bool,
 }
 
 impl PartyDirectory<'_> {
@@ -147,6 +149,10 @@ impl PartyDirectory<'_> {
             enrollment: enrollment.clone(),
             config_file,
             has_new_key: next_enrollment.is_some(),
+            lacks_origin_marker: matches!(role, PartyRole::Registry { .. })
+                && previous.is_none()
+                && network.checkpoint_size == 0
+                && !self.get_origin_marker(enrollment.party.public_key).exists(),
         })
     }
 

@@ -128,8 +128,16 @@ impl InitCommand {
 }
 
 fn print_next_step(
-    JoinOutcome { enrollment, config_file, has_new_key }: &JoinOutcome,
+    JoinOutcome { enrollment, config_file, has_new_key, lacks_origin_marker }: &JoinOutcome,
 ) -> CommandResult {
+    if *lacks_origin_marker {
+        crate::output::print_diagnostic(format_args!(
+            "warning: this node's key has no origin-*.used file, so it may have run before. A new \
+             registry starts only if most nodes have that file at their first join. For a new \
+             network, generate the keys with this release, move each with its *.used file, and \
+             repeat vfq steward init"
+        ));
+    }
     let (name, role) = (&enrollment.party.name, enrollment.party.role.name());
     let key_note = if *has_new_key { " with the new key" } else { "" };
     writeln!(stdout(), "Configured {role} {name:?}{key_note}.")?;

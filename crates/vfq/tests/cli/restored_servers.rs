@@ -84,7 +84,9 @@ fn assert_keys_start_no_second_log(network_file: &str) {
         fs::remove_dir_all(deployment.get_path(name)).unwrap();
         fs::create_dir(deployment.get_path(name)).unwrap();
         vfq_files::write_secret_key(&path, &key).unwrap();
-        deployment.join_with_file(name, network_file).assert_success();
+        let output = deployment.join_with_file(name, network_file);
+        let has_warning = output.assert_success().stderr.contains("origin-*.used");
+        assert_eq!(has_warning, network_file == "first.vfq");
         deployment.start_server(name);
     }
     wait_until_recovery_is_required(&deployment, "r0");
