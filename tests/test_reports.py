@@ -47,3 +47,21 @@ def test_study_marks_rows_that_are_the_claim_of_their_owner(network):
     assert "own claim" in network.run_study([sql], "results", 120).stderr
     flags = ["--trust=alice/trust.toml", "--format=csv"]
     assert "own claim" in network.run_command("verify", *flags, "results/study.vfq").stderr
+
+
+def test_max_attributes_exempts_only_a_count_that_patient_scans_give(network):
+    def get_exit_code(condition):
+        sql = f"SELECT sex, COUNT(*) FROM records WHERE {condition} GROUP BY sex"
+        return network.run_query(sql).returncode
+
+    network.create()
+    network.run_as("o0", "owner", "announce", "patient_id")
+    row = {"sex": "F", "age": 50, "service_date": "2026-01-01"}
+    network.ingest_rows("o0", [row | {"patient_id": f"P{index}"} for index in range(40)])
+    path = network.get_config("o0")
+    path.write_text(path.read_text().replace("[disclosure]", "[disclosure]\nmax_attributes = 1"))
+    network.restart_server("o0")
+    network.require_answer("SELECT sex, SUM(age) FROM records GROUP BY sex", "--min-cell-count=11")
+    assert get_exit_code("service_date <> '1970-01-01'") == 3
+    network.ingest_rows("o0", [row | {"patient_id": "", "service_date": "2026-01-02"}])
+    assert get_exit_code("age <> 0") == 3

@@ -5,10 +5,12 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use vfq_catalog::disclosure::{SINGLE_AGE, SINGLE_DAY, check_scan, has_cohort, narrows_to};
 use vfq_core::entry::DisclosureLimit;
+use vfq_core::ids::AttributeId;
 use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::RowScan;
-use vfq_core::schema::Attribute;
+use vfq_core::schema::{Attribute, find_patient_key};
 use vfq_core::value_set::ValueSet;
+use vfq_index::RowIndex;
 
 /// Which scans an owner answers and proves.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,25 +29,26 @@ pub struct DisclosurePolicy {
 }
 
 impl DisclosurePolicy {
-    /// Returns whether both the policy and `network_limit` allow `scan`.
+    /// Returns whether both the policy and `network_limit` allow `scan` on the rows of `index`.
     pub(crate) fn allows_scan(
         &self,
         scan: &RowScan,
         schema: &[Attribute],
         network_limit: &DisclosureLimit,
+        index: &RowIndex,
     ) -> bool {
         let max_dimensions = self.max_dimensions.min(network_limit.max_dimensions);
         check_scan(DisclosureLimit { max_dimensions }, scan, schema).is_ok()
-            && self.allows_attributes(scan, schema)
+            && self.allows_attributes(scan, schema, index)
     }
 
     /// Applies the settings other than `max_dimensions`.
-    fn allows_attributes(&self, scan: &RowScan, schema: &[Attribute]) -> bool {
+    fn allows_attributes(&self, scan: &RowScan, schema: &[Attribute], index: &RowIndex) -> bool {
         let count_attributes = || {
             let mut attributes =
                 BTreeSet::from_iter(scan.list_filters().flat_map(Predicate::columns));
             attributes.extend(scan.groups.iter().map(|group| group.attribute));
-            attributes.len() - usize::from(has_measure_test(scan))
+            attributes.len() - usize::from(has_measure_test(scan, schema, index))
         };
         self.max_attributes.is_none_or(|max_attributes| count_attributes() <= max_attributes)
             && (self.allow_cohorts || !has_cohort(scan))
@@ -54,17 +57,24 @@ impl DisclosurePolicy {
     }
 }
 
-/// Returns whether `scan` counts the patients who have a value, or one other than 0, of an attribute
-/// that it reads for nothing else, or the rows that have one other than 0. That test takes the place of a measure.
-fn has_measure_test(scan: &RowScan) -> bool {
+/// Returns whether `scan` counts the patients who have a value, or one other than 0, of a numeric
+/// attribute that it reads for nothing else. That test takes the place of a measure, which a patient
+/// scan cannot have. If every row has a patient key, the patient scan also gives the count of rows.
+fn has_measure_test(scan: &RowScan, schema: &[Attribute], index: &RowIndex) -> bool {
     let conditions = scan.filter.conjuncts();
-    let is_measure_test = |condition: &Predicate<_>| {
+    let is_measure_test = |condition: &Predicate<AttributeId>| {
         matches!(condition, Predicate::In(id, set) if set.union(&ValueSet::single(0.into())) == ValueSet::non_null()
-            && (scan.patients.is_some() || scan.measures.is_empty() && !set.contains(&0.into()))
+            && schema[id.index()].value_type.numeric_scale().is_some()
             && scan.groups.iter().all(|group| group.attribute != *id)
             && conditions.iter().filter(|other| other.columns().contains(id)).count() == 1)
     };
-    !has_cohort(scan) && conditions.iter().any(is_measure_test)
+    let is_fully_keyed = || {
+        let keyed_count = find_patient_key(schema).map_or(0, |key| index.count_non_null_rows(key));
+        keyed_count > 0 && keyed_count == index.row_count()
+    };
+    !has_cohort(scan)
+        && conditions.iter().any(is_measure_test)
+        && (scan.patients.is_some() || scan.measures.is_empty() && is_fully_keyed())
 }
 
 impl Default for DisclosurePolicy {
@@ -83,14 +93,18 @@ impl Default for DisclosurePolicy {
 #[cfg(test)]
 mod tests {
     use vfq_core::base_schema::{AGE, DISPENSE_AMOUNT, SERVICE_DATE, SEX, build_base_schema};
-    use vfq_core::ids::AttributeId;
     use vfq_core::level::Level;
     use vfq_core::row_scan::{Partition, PatientScan, RowGrouping};
 
     use super::*;
 
     fn is_allowed(policy: DisclosurePolicy, scan: &RowScan) -> bool {
-        policy.allows_scan(scan, &build_base_schema(), &DisclosureLimit::default())
+        policy.allows_scan(
+            scan,
+            &build_base_schema(),
+            &DisclosureLimit::default(),
+            &RowIndex::default(),
+        )
     }
 
     #[test]
@@ -127,16 +141,16 @@ mod tests {
         let positive_amounts = Predicate::In(DISPENSE_AMOUNT, ValueSet::range(1.into(), None));
         let nonzero = ValueSet::non_null().intersection(&ValueSet::single(0.into()).complement());
         let nonzero_amounts = Predicate::In(DISPENSE_AMOUNT, nonzero);
-        for (conditions, allows_rows, expected) in [
-            (vec![require_value(DISPENSE_AMOUNT)], false, true),
-            (vec![require_value(DISPENSE_AMOUNT), require_value(AGE)], false, false),
-            (vec![positive_amounts], false, false),
-            (vec![nonzero_amounts], true, true),
+        for (conditions, expected) in [
+            (vec![require_value(DISPENSE_AMOUNT)], true),
+            (vec![require_value(DISPENSE_AMOUNT), require_value(AGE)], false),
+            (vec![require_value(SERVICE_DATE)], false),
+            (vec![positive_amounts], false),
+            (vec![nonzero_amounts], true),
         ] {
             let filter = Predicate::and(conditions.into_iter().chain([women.clone()]));
             let mut scan = RowScan::new(filter, Vec::new(), Vec::new());
-            assert_eq!(is_allowed(policy, &scan), allows_rows, "{scan:?}");
-            assert!(!is_allowed(policy, &RowScan { measures: vec![AGE], ..scan.clone() }));
+            assert!(!is_allowed(policy, &scan), "{scan:?}");
             scan.patients = Some(Box::new(PatientScan::default()));
             assert_eq!(is_allowed(policy, &scan), expected, "{scan:?}");
         }

@@ -38,6 +38,9 @@ pub struct RowProofRequest {
     pub targets: Vec<RootId>,
     /// Selects the owners' queue.
     pub priority: Priority,
+    /// Whether the answer may not need the proofs. An owner whose limits they would use up is then
+    /// [`RowProofOutcome::Busy`], and the analyst asks again if it does need one.
+    pub is_predicted: bool,
 }
 
 /// Why an analyst needs a row proof, most urgent first.
@@ -95,6 +98,8 @@ pub struct RowProofTask {
     pub version: u64,
     /// Selects the queue.
     pub priority: Priority,
+    /// See [`RowProofRequest::is_predicted`].
+    pub is_predicted: bool,
     /// [`RowProofRequest::scans`], not yet validated, or the result of [`append_root`].
     pub scans: Bytes,
     /// The most bytes in the first [`TaskReport::Part`], which needs no [`TaskCommand::SendPart`].
@@ -141,7 +146,7 @@ impl From<MissingReason> for TaskReport {
 impl RowProofRequest {
     /// Asks each of `targets` for one proof of all of `scans`.
     pub fn new(scans: &[RowScan], targets: Vec<RootId>, priority: Priority) -> Self {
-        Self { scans: encode(scans).into(), targets, priority }
+        Self { scans: encode(scans).into(), targets, priority, is_predicted: false }
     }
 }
 

@@ -97,10 +97,10 @@ impl ProofFetch {
         fetch
     }
 
-    /// Sends the requests for new tasks, whose replies wait for [`Self::run`].
+    /// Sends predicted requests for new tasks, whose replies wait for [`Self::run`].
     pub fn send_requests(&mut self) {
         while let Some(action) = self.machine.poll_action() {
-            self.perform_action(action);
+            self.perform_action(action, true);
         }
     }
 
@@ -158,7 +158,7 @@ impl ProofFetch {
         let mut progress_timer = interval(PROGRESS_INTERVAL);
         while self.machine.count_pending_tasks() > 0 {
             while let Some(action) = self.machine.poll_action() {
-                batches.extend(self.perform_action(action));
+                batches.extend(self.perform_action(action, false));
             }
             while verifications.len() < thread_count
                 && let Some(batch) = batches.pop()
@@ -198,7 +198,11 @@ impl ProofFetch {
     }
 
     /// Returns the batch to verify, if `action` is one.
-    fn perform_action(&mut self, action: ProofAction) -> Option<Vec<DeliveryId>> {
+    fn perform_action(
+        &mut self,
+        action: ProofAction,
+        is_predicted: bool,
+    ) -> Option<Vec<DeliveryId>> {
         match action {
             ProofAction::SendRequest { id, coordinator, scan_index, owners } => {
                 trace!(target: "timing", ?owners, "requested row proofs");
@@ -206,7 +210,8 @@ impl ProofFetch {
                 let targets = records.map(OwnerRecord::get_root_id).collect();
                 let request = RowProofRequest::new(&self.scans[scan_index], targets, self.priority);
                 let link = &self.table.peers[coordinator].link;
-                let responses = link.send_request(Request::ProveRows(request));
+                let responses = link
+                    .send_request(Request::ProveRows(RowProofRequest { is_predicted, ..request }));
                 let (replies, handle) = stream::abortable(read_replies(id, responses));
                 self.replies.push(replies);
                 self.requests.insert(id, handle);

@@ -94,7 +94,7 @@ impl RowProofRelay {
     ) -> Result<(), RequestError> {
         check_request(&request)?;
         self.charge_request(analyst, &request, Instant::now())?;
-        let RowProofRequest { scans, targets, priority } = request;
+        let RowProofRequest { scans, targets, priority, is_predicted } = request;
         let first_part_bytes = PART_BYTES.min(WINDOW_BYTES / targets.len().max(1)) as u32;
         let delivery = &Delivery {
             responder,
@@ -126,7 +126,14 @@ impl RowProofRelay {
                     Priority::Save if is_replaced => append_root(scans, &root),
                     _ => scans.clone(),
                 };
-                let task = RowProofTask { analyst, version, priority, scans, first_part_bytes };
+                let task = RowProofTask {
+                    analyst,
+                    version,
+                    priority,
+                    is_predicted,
+                    scans,
+                    first_part_bytes,
+                };
                 let subscribe_time = self.subscriptions.get_subscribe_time(owner);
                 let outcome = match self.run_timed_task(&root, task, cost, delivery).await {
                     Ok(outcome) => outcome,
@@ -215,6 +222,7 @@ impl RowProofRelay {
         delivery: &Delivery<'_>,
     ) -> Result<RowProofOutcome, MissingReason> {
         let (owner, is_interactive) = (root.body.owner, task.priority == Priority::DefaultRule);
+        let is_predicted = task.is_predicted;
         let start_task = || self.subscriptions.start_task(owner, task.clone());
         let mut task = start_task()?;
         let (mut reply, mut window_share) = (Vec::new(), None);
@@ -225,6 +233,7 @@ impl RowProofRelay {
                 TaskReport::Backlogged if is_interactive && timer.excuses_backlog() => {
                     return Ok(RowProofOutcome::Backlogged);
                 }
+                TaskReport::Busy if is_predicted => return Ok(RowProofOutcome::Busy),
                 // The timer must keep running, or an owner could be busy forever.
                 TaskReport::Busy | TaskReport::Backlogged => {
                     delivery.send_outcome(owner, RowProofOutcome::Accepted);

@@ -311,7 +311,8 @@ async fn relays_the_largest_scans_that_a_round_accepts() {
     let (_network, host, coordinator) = start_network(1).await;
     wait_until(|| coordinator.is_warmed_up()).await;
     let (scans, targets) = (vec![0; 2 << 20].into(), vec![name_first_root(0)]);
-    let request = RowProofRequest { scans, targets, priority: Priority::DefaultRule };
+    let request =
+        RowProofRequest { scans, targets, is_predicted: false, priority: Priority::DefaultRule };
     let mut outcomes = host.connect("analyst", 0).send_request(Request::ProveRows(request));
     // No owner is connected.
     let offline = RowProofOutcome::Unconfirmed(MissingReason::Offline);

@@ -48,7 +48,14 @@ impl Network {
         scans: &[RowScan],
     ) -> Result<ProvedCells, TaskReport> {
         let (priority, scans) = (Priority::DefaultRule, encode(scans).into());
-        let task = RowProofTask { analyst, version, priority, scans, first_part_bytes: 1_000 };
+        let task = RowProofTask {
+            analyst,
+            version,
+            priority,
+            is_predicted: false,
+            scans,
+            first_part_bytes: 1_000,
+        };
         await_with_timeout(self.coordinators.run_row_proof_task(task)).await
     }
 
@@ -89,7 +96,14 @@ impl Network {
         let (scans, priority) =
             (append_root(&vfq_core::encoding::encode(scans), root), Priority::Save);
         let (analyst, version) = (ANALYST, root.body.version);
-        let task = RowProofTask { analyst, version, priority, scans, first_part_bytes: 1_000 };
+        let task = RowProofTask {
+            analyst,
+            version,
+            priority,
+            is_predicted: false,
+            scans,
+            first_part_bytes: 1_000,
+        };
         Ok(await_with_timeout(self.coordinators.run_row_proof_task(task)).await?.cells)
     }
 
@@ -139,7 +153,14 @@ async fn proof_for_a_saved_answer_is_compact_even_after_an_equal_request_of_a_qu
     let (version, scans) = (network.get_root().version, [build_scan(SEX, Predicate::TRUE)]);
     let fast = network.request_row_proof(ANALYST, version, &scans).await.unwrap();
     let (analyst, priority, scans) = (ANALYST, Priority::Save, encode(&scans[..]).into());
-    let task = RowProofTask { analyst, version, priority, scans, first_part_bytes: 1_000 };
+    let task = RowProofTask {
+        analyst,
+        version,
+        priority,
+        is_predicted: false,
+        scans,
+        first_part_bytes: 1_000,
+    };
     let compact = await_with_timeout(network.coordinators.run_row_proof_task(task)).await.unwrap();
     assert_eq!(compact.cells, fast.cells);
     assert!(2 * compact.proof.len() < fast.proof.len());
@@ -359,4 +380,28 @@ async fn waiting_requests_of_one_analyst_share_a_proof_across_versions() {
     assert!(has_both_versions);
     owner.shutdown().await;
     assert_eq!(list_queries(network).len(), request_count);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn predicted_proof_uses_up_no_limit() {
+    for (scan_limit, upload_limit) in [(None, None), (Some(1), None), (None, Some(1 << 20))] {
+        let mut network = Network::start();
+        network.config.limits.analyst_scans_per_minute = scan_limit;
+        network.config.limits.upload_bytes_per_second = upload_limit;
+        let _owner = network.start_loaded_owner(&[generate_batch(100)]).await;
+        let task = RowProofTask {
+            analyst: ANALYST,
+            version: network.get_root().version,
+            priority: Priority::DefaultRule,
+            is_predicted: true,
+            scans: encode(&[build_scan(SEX, select_ages_from(40))][..]).into(),
+            first_part_bytes: 1_000,
+        };
+        let version = task.version;
+        let result = await_with_timeout(network.coordinators.run_row_proof_task(task)).await;
+        let has_limit = scan_limit.is_some() || upload_limit.is_some();
+        assert_eq!(result.err(), has_limit.then_some(TaskReport::Busy));
+        let scans = [build_scan(SEX, Predicate::TRUE)];
+        network.request_row_proof(ANALYST, version, &scans).await.unwrap();
+    }
 }
