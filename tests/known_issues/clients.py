@@ -97,3 +97,26 @@ def known_issue_certified_statement_of_a_group_can_be_saved(network, is_control)
             return False, f"UsageError: {error}"
     statements = [answer.sql for answer in vfq.verify(path, network.directory / "alice/trust.toml")]
     return statements == [COUNT_SQL], f"the file has {statements}"
+
+
+@declare_issue(r"warnings: None")
+def known_issue_equality_with_a_recorded_parent_code_warns_of_subcodes(network, is_control):
+    """A code with a dot gets the warning only if its result is empty."""
+    network.create()
+    codes = ["E11.65"] * 100 + ["E11.6"] * (not is_control)
+    network.ingest_rows("o0", [{"diagnosis_code": code} for code in codes])
+    warnings = network.require_answer(f"{COUNT_SQL} WHERE diagnosis_code = 'E11.6'").get("warnings")
+    return bool(warnings), f"warnings: {warnings}"
+
+
+@declare_issue(r"the mask shows '900.00'")
+def known_issue_later_mask_hides_one_unkeyed_amount_among_zeros(network, is_control):
+    """An unmasked query has no scan that counts the values other than 0."""
+    network.create()
+    network.ingest_rows("o0", [{"dispense_amount": amount} for amount in [0] * 40 + [900]])
+    mask_flag = "--min-cell-count=11"
+    sql = "SELECT SUM(dispense_amount) FROM records"
+    network.require_answer(sql, "--save=sum.vfq", *[mask_flag] * is_control)
+    flags = ["--trust=alice/trust.toml", "--format=csv", mask_flag]
+    value = network.run_command("verify", *flags, "sum.vfq").stdout.splitlines()[-1]
+    return "900" not in value, f"the mask shows {value!r}"

@@ -29,3 +29,32 @@ def known_issue_ingest_with_its_own_owner_follows_a_new_epoch(network, is_contro
     rows = network.count_rows(3)
     is_correct = ingest.poll() in (0, 5) and rows is not None
     return is_correct, f"ingest has exit code {ingest.poll()}; rows {rows}"
+
+
+@declare_issue(r"the masked sum has exit code 3")
+def known_issue_mask_excludes_no_owner_with_unkeyed_rows(network, is_control):
+    """The count of the rows other than 0 filters on one more attribute."""
+    network.create()
+    network.run_as("o0", "owner", "announce", "patient_id")
+    keys = [f"P{index}" for index in range(40)] + [""] * (not is_control)
+    network.ingest_rows("o0", [{"patient_id": key, "sex": "F", "age": 50} for key in keys])
+    path = network.get_config("o0")
+    path.write_text(path.read_text().replace("[disclosure]", "[disclosure]\nmax_attributes = 1"))
+    network.restart_server("o0")
+    sql = "SELECT sex, SUM(age) FROM records GROUP BY sex"
+    network.require_answer(sql)
+    exit_code = network.run_query(sql, "--min-cell-count=11").returncode
+    return exit_code == 0, f"the masked sum has exit code {exit_code}"
+
+
+@declare_issue(r"mrn=QWERTZ")
+def known_issue_error_omits_a_patient_identifier_without_digits(network, is_control):
+    """Messages do not know which partition column is mapped to the key."""
+    network.create()
+    network.run_as("o0", "owner", "announce", "patient_id")
+    patient = "QWERTZ1" if is_control else "QWERTZ"
+    network.write_file(f"export/mrn={patient}/part.csv", "service_date\n2026-02-30\n")
+    flags = ["--map=patient_id=mrn", "--map=service_date=service_date"]
+    message = network.run_as("o0", "owner", "ingest", *flags, "export", check=False).stderr
+    assert "2026-02-30" in message, message
+    return patient not in message, message

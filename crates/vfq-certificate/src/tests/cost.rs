@@ -308,3 +308,18 @@ fn large_owner_answers_on_a_column_of_distinct_values() {
     let span = SpanSize::new(0, false, LARGE_ROW_COUNT, 0);
     charge_large_owner(&mut Budget::default(), &load, &span).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "known issue: the result is withheld")]
+fn known_issue_large_owner_answers_on_a_column_of_distinct_texts() {
+    let note = Attribute::new("note", ValueType::Category { values: None });
+    let schema = Vec::from_iter(build_base_schema().into_iter().chain([note]));
+    let id = AttributeId(schema.len() as u32 - 1);
+    let scan = count_rows(Predicate::In(id, ValueSet::single("A".into())));
+    let row_count = LARGE_ROW_COUNT;
+    let size = ResultSize { row_count, read_row_count: row_count, cell_count: 1, cell_bytes: 4 };
+    let load = ScanLoad::from_result(&scan, &schema, size, |_, _| row_count, |_| row_count);
+    let span = SpanSize::new(0, false, row_count, 0);
+    let result = charge_large_owner(&mut Budget::default(), &load, &span);
+    assert!(result.is_ok(), "known issue: the result is withheld: {result:?}");
+}

@@ -176,6 +176,15 @@ mod tests {
         assert!(last.try_recv().is_ok());
     }
 
+    #[tokio::test]
+    #[should_panic(expected = "known issue: four analysts hold all slots")]
+    async fn known_issue_costly_proofs_of_four_analysts_leave_a_slot_free() {
+        let queue = FairQueue::new(crate::row_proofs::SLOT_COUNTS[0]);
+        let request_slot = |analyst| queue.request_slot(MemberId(analyst)).unwrap().try_recv();
+        let _running_proofs = [0, 1, 2, 3].map(|analyst| request_slot(analyst).unwrap());
+        assert!(request_slot(4).is_ok(), "known issue: four analysts hold all slots");
+    }
+
     #[tokio::test(start_paused = true)]
     async fn later_analysts_pass_neither_a_higher_id_nor_one_that_was_served_before() {
         let queue = FairQueue::new(1);
