@@ -371,11 +371,14 @@ fn owner_replaces_committed_rows_without_a_retraction_only_after_a_reset() {
 
     clinic.delete_data();
     reset_owner(&clinic);
+    clinic.0.run_cluster_command("start clinic").assert_success();
+    let sql = "SELECT COUNT(*), SUM(age) FROM records WHERE owner_id = 1";
     for ages in [0..10, 10..20] {
         ingest_ages(ages).assert_success();
+        clinic.0.run_query(&[], sql).assert_exit_code(3);
     }
-    clinic.start_process();
-    let sql = "SELECT COUNT(*), SUM(age) FROM records WHERE owner_id = 1";
+    clinic.run_command("accept-backup").assert_success();
+    wait_until("the owner answers", || clinic.0.run_query(&[], sql).exit_code == Some(0));
     assert_eq!(clinic.0.query_rows(sql), serde_json::json!([[20, 190]]));
     clinic.run_command("audit").assert_success();
 }
