@@ -71,6 +71,8 @@ pub struct Account {
     /// When the requests charged so far would end at the sustained rate (generic cell rate
     /// algorithm).
     charged_until: Mutex<Instant>,
+    /// The same for the responses of streams, which must not use up the allowance for requests.
+    streamed_until: Mutex<Instant>,
 }
 
 impl Default for Account {
@@ -79,6 +81,7 @@ impl Default for Account {
             submissions: SubmissionWindow::for_analyst(),
             connection_slots: Arc::new(Semaphore::new(MAX_CONNECTIONS_PER_KEY)),
             charged_until: Mutex::new(Instant::now()),
+            streamed_until: Mutex::new(Instant::now()),
         }
     }
 }
@@ -86,19 +89,36 @@ impl Default for Account {
 impl Account {
     /// Charges one request, unless the key is over its rate.
     pub fn admit_request(&self, now: Instant) -> Result<(), RequestError> {
-        if *self.charged_until.lock() >= now + MAX_BURST {
-            let reason = format!("the key exceeds {MAX_REQUESTS_PER_SECOND} requests a second");
-            return Err(RequestError::Overloaded(reason));
-        }
-        self.charge_requests(1, now);
-        Ok(())
+        admit_message(&self.charged_until, now, "requests")
+    }
+
+    /// Applies a separate limit, of the same size, to a response that no request has asked for.
+    pub fn admit_streamed_response(&self, now: Instant) -> Result<(), RequestError> {
+        admit_message(&self.streamed_until, now, "streamed responses")
     }
 
     pub fn charge_requests(&self, request_count: u32, now: Instant) {
-        let duration = Duration::from_secs(request_count.into()) / MAX_REQUESTS_PER_SECOND;
-        let mut charged_until = self.charged_until.lock();
-        *charged_until = now.max(*charged_until) + duration;
+        charge_messages(&self.charged_until, request_count, now);
     }
+}
+
+fn admit_message(
+    charged_until: &Mutex<Instant>,
+    now: Instant,
+    kind: &str,
+) -> Result<(), RequestError> {
+    if *charged_until.lock() >= now + MAX_BURST {
+        let reason = format!("the key exceeds {MAX_REQUESTS_PER_SECOND} {kind} a second");
+        return Err(RequestError::Overloaded(reason));
+    }
+    charge_messages(charged_until, 1, now);
+    Ok(())
+}
+
+fn charge_messages(charged_until: &Mutex<Instant>, message_count: u32, now: Instant) {
+    let duration = Duration::from_secs(message_count.into()) / MAX_REQUESTS_PER_SECOND;
+    let mut charged_until = charged_until.lock();
+    *charged_until = now.max(*charged_until) + duration;
 }
 
 #[cfg(test)]
@@ -106,6 +126,13 @@ mod tests {
     use std::iter::from_fn;
 
     use super::*;
+
+    #[test]
+    fn streams_are_limited_and_use_up_no_requests() {
+        let (account, now) = (Account::default(), Instant::now());
+        assert_eq!(from_fn(|| account.admit_streamed_response(now).ok()).count(), 10_000);
+        assert_eq!(from_fn(|| account.admit_request(now).ok()).count(), 10_000);
+    }
 
     #[test]
     fn rate_limit_allows_one_burst_and_then_the_sustained_rate() {

@@ -13,8 +13,8 @@ use crate::mirror::Mirror;
 /// The stream starts this many leaves back, to cover the checkpoints that are still in transit.
 const INITIAL_LEAF_COUNT: u64 = 128;
 
-/// Serves [`Request::FollowLeafHashes`](vfq_protocol::Request). Each response counts as a request
-/// of `peer`, which bounds the streams of one key.
+/// Serves [`Request::FollowLeafHashes`](vfq_protocol::Request). The streams of one key end at
+/// a common limit on their responses.
 pub async fn serve_leaf_hashes(
     mirror: &Mirror,
     peer: &Peer,
@@ -23,7 +23,7 @@ pub async fn serve_leaf_hashes(
     let mut sent_size = None;
     loop {
         mirror.wait_for_size(sent_size.map_or(0, |size| size + 1)).await;
-        peer.account.admit_request(Instant::now())?;
+        peer.account.admit_streamed_response(Instant::now())?;
         let response = read_leaf_hashes(mirror, &mut sent_size);
         responder.send(response.map_err(|error| RequestError::Unavailable(error.to_string()))?);
     }
