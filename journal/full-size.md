@@ -126,3 +126,8 @@ A guest's kernel cannot move a thread off a core that its host has paused, and o
 
 With 1,000 owners, the p50 rose by two to three times each increase in the length of rounds. Which fixed length is best with 4,000, where shorter rounds multiply the entries of 16 coordinators, and
 does the leader's rule find it? The 82 machines run the same statements with each length in turn.
+
+## Twelfth question
+
+How do release `42ba8e10` and the new code compare on the same machines, on seeds that nothing was tuned on, and does the new code's latency hold through three periods with certifiers?
+Both networks run on the 82 machines, and take turns under load. Two further machines compare sampled answers with a row scan. Faults and overload follow on the same cluster.
