@@ -13,6 +13,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 use vfq_coordinator::{Coordinator, CoordinatorConfig, CoordinatorOptions};
 use vfq_core::assignment::Routes;
+use vfq_core::encoding::count_encoded_bytes;
 use vfq_core::hash::Hash;
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::{SecretKey, Signable, Signed};
@@ -28,7 +29,7 @@ use vfq_net::{
 };
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::rounds::{
-    Admission, LaneEvent, LaneRequest, LaneStatus, OwnerDelay, RetryRequest,
+    Admission, BlocksSize, LaneEvent, LaneRequest, LaneStatus, LaneUpdate, OwnerDelay, RetryRequest,
 };
 use vfq_protocol::{Request, RequestError, Response};
 use vfq_registry::log_copy::{CopyRequest, CopyResponse};
@@ -331,10 +332,20 @@ pub async fn collect_updates(
     let routes = &query.routes.get_coordinators()[0];
     let (mut outcomes, mut status) = (Outcomes::new(), LaneStatus::default());
     loop {
-        let update = match run_with_timeout(responses.receive_response()).await? {
-            Response::Lane(update) => update,
-            Response::NextBlocks { .. } => continue,
-            _ => panic!("the subscription has ended with only {outcomes:?}"),
+        let mut response = run_with_timeout(responses.receive_response()).await?;
+        if let Response::NextBlocks { request, lane, size } = response {
+            response = run_with_timeout(responses.receive_response()).await?;
+            let Response::Lane(update @ LaneUpdate { event: LaneEvent::Blocks(blocks), .. }) =
+                &response
+            else {
+                panic!("the announced blocks of {size:?} do not follow");
+            };
+            let size_bytes = size_of::<LaneUpdate>() + count_encoded_bytes(update);
+            let actual = (update.request, update.lane, BlocksSize::new(blocks, size_bytes));
+            assert_eq!(actual, (request, lane, size));
+        }
+        let Response::Lane(update) = response else {
+            panic!("the subscription has ended with only {outcomes:?}");
         };
         match update.event {
             LaneEvent::Status(latest) => status = latest,

@@ -142,13 +142,16 @@ fn node_repeats_an_unanswered_block_request_with_few_blocks() -> Result<(), Viol
         node.tick(&mut effects);
         node.flush(&mut effects);
     }
-    let block_counts = effects.messages.iter().filter_map(|(_, message)| match message {
-        PeerMessage::BlockRequest { block_count, .. } => Some(*block_count),
+    let requests = effects.messages.iter().filter_map(|(_, message)| match message {
+        PeerMessage::BlockRequest { first, block_count, .. } => Some((*first, *block_count)),
         _ => None,
     });
-    let block_counts = Vec::from_iter(block_counts);
+    let requests = Vec::from_iter(requests);
+    let [(_, 17..=256), (repeated, 16), (last, last_count)] = requests[..] else {
+        panic!("{requests:?}");
+    };
     // The third request starts a new search, which prefers a block that the scrubber has failed on.
-    assert!(matches!(block_counts[..], [17..=256, 16, 1 | 16]), "{block_counts:?}");
+    assert!(last_count == 16 || (last_count == 1 && last != repeated), "{requests:?}");
     Ok(())
 }
 
@@ -303,7 +306,10 @@ fn serves_no_uncommitted_entry_after_the_list_of_missing_blocks_is_lost() -> Res
     let (_, skipped) =
         missing_blocks.iter().find(|(stream, _)| *stream == Stream::Entries).unwrap();
     cluster.kill_node(leader);
-    assert!(holds_marker(&cluster, leader), "the scenario must reach the block files");
+    let entries = cluster.hosts[leader].disk.copy_files().remove("entries-000000.blocks").unwrap();
+    let marker_offset = entries.windows(MARKER.len()).rposition(|window| window == MARKER);
+    let marker_offset = marker_offset.expect("the scenario must reach the block files");
+    assert!(marker_offset + MARKER.len() <= skipped.end as usize * BLOCK_SIZE_BYTES);
     edit_files(&cluster.hosts[leader], |files| drop(files.remove("missing.ranges").unwrap()));
     cluster.start_node(leader);
     let key = cluster.hosts[(leader + 1) % 3].key.public_key();

@@ -127,6 +127,7 @@ fn shifted_part_total_is_rejected() {
     let owner = retract_age(20);
     let strategy = |secret: Secret| {
         if let Secret::Total(total) = secret {
+            assert_eq!(total[0], Scalar::from(11));
             total[0] += ONE;
         }
     };

@@ -1,11 +1,15 @@
 //! A session whose results are large for its link.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::select_all;
+use futures::future::join_all;
+use tokio::sync::Notify;
 use tokio::time::sleep;
 use vfq_client::{QueryError, Session, SessionOptions};
+use vfq_coordinator::{FaultHook, Interception};
 use vfq_net::LinkShape;
+use vfq_protocol::{Request, Response};
 use vfq_sim::cluster::ClusterSettings;
 
 use crate::{Network, OWNER_COUNT, SQL, skip_row_proofs};
@@ -18,11 +22,27 @@ const LARGE_STATEMENTS: [&str; 2] = [
     "SELECT diagnosis_code, age, sex, DATE_TRUNC('year', service_date), COUNT(*) FROM records GROUP BY ALL",
 ];
 
-async fn start_network() -> Network {
+/// Notifies when the coordinator begins to send large blocks.
+#[derive(Default)]
+struct AnnouncementProbe(Notify);
+
+impl FaultHook for AnnouncementProbe {
+    fn intercept_request(&self, _: &mut Request) -> Interception {
+        Interception::Forward
+    }
+
+    fn alter_response(&self, response: &mut Response) {
+        if let Response::NextBlocks { .. } = response {
+            self.0.notify_waiters();
+        }
+    }
+}
+
+async fn start_network(fault_hook: Option<Arc<dyn FaultHook>>) -> Network {
     let mut settings =
         ClusterSettings { coordinator_count: 1, ..ClusterSettings::for_tests(OWNER_COUNT) };
     (settings.dataset.min_rows, settings.dataset.max_rows) = (ROW_COUNT, ROW_COUNT);
-    Network::start(settings).await
+    Network::start_with(settings, fault_hook).await
 }
 
 /// Returns a session on whose link the result of `sql` takes `seconds`.
@@ -38,17 +58,19 @@ async fn connect_slow_session(network: &Network, sql: &str, seconds: u64) -> Ses
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn counts_overtake_a_large_result_of_their_session() {
-    let (network, options) = (start_network().await, skip_row_proofs(1.0));
+    let probe = Arc::<AnnouncementProbe>::default();
+    let (network, options) = (start_network(Some(probe.clone())).await, skip_row_proofs(1.0));
     for sql in LARGE_STATEMENTS {
         let session = connect_slow_session(&network, sql, 5).await;
+        let announcement = probe.0.notified();
         let run_counts = async {
-            let mut evaluations = network.probe.evaluations.subscribe();
-            evaluations.wait_for(|all| all.len() >= OWNER_COUNT as usize).await.unwrap();
-            let run_count = async |step: u64| {
-                sleep(Duration::from_millis(500 * step)).await;
+            announcement.await;
+            // The session detects the congestion within two samples of its link, which take 500 ms.
+            let run_count = async |delay_ms| {
+                sleep(Duration::from_millis(delay_ms)).await;
                 session.query(SQL, &options).await.unwrap();
             };
-            select_all((1..6).map(run_count).map(Box::pin)).await;
+            join_all([1_500, 1_600, 1_700, 1_800, 1_900].map(run_count)).await;
             // A count that has waited for the large result could still be verified before it.
             sleep(Duration::from_millis(500)).await;
         };
@@ -63,7 +85,7 @@ async fn counts_overtake_a_large_result_of_their_session() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn result_that_cannot_arrive_in_time_is_refused_after_one_request() {
-    let (network, options) = (start_network().await, skip_row_proofs(1.0));
+    let (network, options) = (start_network(None).await, skip_row_proofs(1.0));
     for sql in LARGE_STATEMENTS {
         let session = connect_slow_session(&network, sql, 16).await;
         let start = tokio::time::Instant::now();

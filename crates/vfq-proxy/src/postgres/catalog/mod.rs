@@ -163,6 +163,16 @@ mod tests {
         }
         let sql = "SELECT atttypid::regtype FROM pg_attribute WHERE attname = 'service_date'";
         assert_eq!(fetch_rows(sql).unwrap(), ["date"]);
+        let list_columns = |condition: &str| {
+            fetch_rows(&format!("SELECT attname FROM pg_attribute WHERE {condition}")).unwrap()
+        };
+        for (condition, equivalent) in [
+            ("atttypid = 'date'::regtype", "atttypid = 1082"),
+            ("attrelid = 'records'::regclass AND attisdropped = 'f'", "attrelid = 16384"),
+        ] {
+            assert!(list_columns(condition).contains(&"service_date".into()), "{condition}");
+            assert_eq!(list_columns(condition), list_columns(equivalent));
+        }
     }
 
     #[test]
