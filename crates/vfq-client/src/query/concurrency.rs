@@ -22,6 +22,9 @@ const MIN_QUERY_BYTES: u32 = WINDOW_BYTES / 64;
 /// The most link time, or processor time, that the queries of one window take. All four windows
 /// together then fit into the freshness of a checkpoint.
 const WINDOW_TIME: Duration = Duration::from_secs(2);
+/// Until a result has shown its cost, a window holds this fraction of [`WINDOW_BYTES`]. That takes a
+/// third of a checkpoint's freshness at 5 Mbit/s.
+const INITIAL_WINDOW_DIVISOR: f64 = 4.0;
 /// The greatest estimate of each class, and whether its results use separate connections.
 const SIZE_CLASSES: [(u64, bool); 4] =
     [(MIN_QUERY_BYTES as u64, false), (1 << 20, false), (8 << 20, true), (u64::MAX, true)];
@@ -39,15 +42,15 @@ pub(super) struct SizeClass {
     queue: tokio::sync::Mutex<()>,
     window: Arc<Semaphore>,
     /// The recent ratio of a query's share of [`WINDOW_TIME`] to its share of [`WINDOW_BYTES`]. A slow
-    /// link, busy cores and low estimates all raise it.
-    cost_factor: Arc<Mutex<f64>>,
+    /// link, busy cores and low estimates all raise it. It is `None` before the first result.
+    cost_factor: Arc<Mutex<Option<f64>>>,
 }
 
 /// A query's share of its window.
 pub(super) struct Permit {
     _share: OwnedSemaphorePermit,
     estimated_bytes: f64,
-    cost_factor: Arc<Mutex<f64>>,
+    cost_factor: Arc<Mutex<Option<f64>>>,
     /// The time that the results have taken of the link.
     pub link_time: Duration,
     /// The time that their verification and evaluation have taken.
@@ -62,7 +65,7 @@ impl Default for ConcurrencyLimit {
             backlog: Backlog::default(),
             queue: tokio::sync::Mutex::default(),
             window: Arc::new(Semaphore::new(WINDOW_BYTES as usize)),
-            cost_factor: Arc::new(Mutex::new(1.0)),
+            cost_factor: Arc::default(),
         });
         Self { classes, queries: TaskTracker::new() }
     }
@@ -82,10 +85,12 @@ impl ConcurrencyLimit {
     /// Waits until results of `estimated_bytes` fit into the window of their class.
     pub(super) async fn acquire_permit(&self, estimated_bytes: u64) -> Result<Permit, QueryError> {
         let class = self.find_class(estimated_bytes);
+        let initial_charge = estimated_bytes as f64 * INITIAL_WINDOW_DIVISOR;
         let estimated_bytes = estimated_bytes.max(MIN_QUERY_BYTES.into()) as f64;
         let admission = async {
             let _turn = class.queue.lock().await;
-            let charge = (estimated_bytes * *class.cost_factor.lock()).min(WINDOW_BYTES.into());
+            let charge = class.cost_factor.lock().map_or(initial_charge, |it| it * estimated_bytes);
+            let charge = charge.clamp(MIN_QUERY_BYTES.into(), WINDOW_BYTES.into());
             class.window.clone().acquire_many_owned(charge as u32).await
         };
         let share = class.backlog.wait_for_admission(self.queries.len(), admission).await?;
@@ -106,7 +111,7 @@ impl Drop for Permit {
             let share = self.link_time.max(self.processing_time).div_duration_f64(WINDOW_TIME);
             let sample = share.min(1.0) * f64::from(WINDOW_BYTES) / self.estimated_bytes;
             let mut cost_factor = self.cost_factor.lock();
-            *cost_factor = cost_factor.midpoint(sample).max(1.0);
+            *cost_factor = Some(cost_factor.unwrap_or(sample).midpoint(sample).max(1.0));
         }
     }
 }
@@ -125,8 +130,18 @@ mod tests {
     #[tokio::test]
     async fn full_windows_of_larger_results_delay_no_smaller_one() {
         let limit = ConcurrencyLimit::default();
-        let windows = [100 << 20, 2 << 20, 1 << 20, 100].map(|bytes| fill_window(&limit, bytes));
+        let sizes = [100 << 20, 2 << 20, 1 << 20, 100];
+        for bytes in sizes {
+            limit.acquire_permit(bytes).await.unwrap().link_time = Duration::from_millis(1);
+        }
+        let windows = sizes.map(|bytes| fill_window(&limit, bytes));
         assert_eq!(windows.map(|permits| permits.len()), [1, 4, 8, 64]);
+    }
+
+    #[tokio::test]
+    async fn window_is_small_until_a_result_shows_its_cost() {
+        let count_permits = |bytes| fill_window(&ConcurrencyLimit::default(), bytes).len();
+        assert_eq!([2 << 20, 512 << 10, 128 << 10, 100].map(count_permits), [1, 4, 16, 64]);
     }
 
     #[tokio::test]
@@ -142,7 +157,7 @@ mod tests {
                 }
                 permits.len()
             };
-            assert_eq!([500, 500, 1, 1].map(run_window), [16, 4, 4, 16]);
+            assert_eq!([1, 500, 500, 1, 1].map(run_window), [4, 16, 4, 4, 16]);
         }
     }
 }

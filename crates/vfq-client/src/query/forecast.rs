@@ -135,7 +135,9 @@ impl Forecast {
 
     /// Returns the time that the updates so far would take of the link by themselves.
     pub fn compute_link_time(&self) -> Duration {
-        let rate = self.find_link_rate().unwrap_or(ASSUMED_LINK_RATE);
+        // Unlike a refusal, a smaller window needs no certainty about the rate.
+        let highest_rate = || self.link_rates.iter().copied().reduce(f64::max);
+        let rate = self.find_link_rate().or_else(highest_rate).unwrap_or(ASSUMED_LINK_RATE);
         Duration::from_secs_f64(self.received_bytes as f64 / rate)
     }
 
@@ -264,6 +266,15 @@ mod tests {
         ] {
             let result = build_forecast(Instant::now(), sizes_mb, rates_mb).check_arrival();
             assert_eq!(result.is_err(), is_refused, "{sizes_mb:?} {rates_mb:?}: {result:?}");
+        }
+    }
+
+    #[test]
+    fn link_time_follows_a_single_saturated_interval() {
+        for (rates_mb, expected_ms) in [(&[][..], 80), (&[1], 1_000), (&[1, 2], 500)] {
+            let mut forecast = build_forecast(Instant::now(), &[1, 1], rates_mb);
+            forecast.record_update(1_000_000, Duration::ZERO);
+            assert_eq!(forecast.compute_link_time().as_millis(), expected_ms, "{rates_mb:?}");
         }
     }
 
