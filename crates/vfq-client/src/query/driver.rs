@@ -47,6 +47,8 @@ pub(super) struct Contributions {
     pub renewals: Vec<AbortOnDropHandle<()>>,
     /// The query's share of the session's cores, which also covers the evaluation of its tables.
     pub permit: Option<Permit>,
+    /// Whether the link has been the bottleneck of the results.
+    pub has_saturated_link: bool,
 }
 
 /// Receives the state and the verifier of a round at its start, and as its results arrive.
@@ -148,8 +150,13 @@ impl Session {
             retry_times,
         };
         let contributions = driver.run(notices).await?;
-        lease.is_drained =
-            self.synchronizer().get_age(&contributions.timed_state) < MAX_CHECKPOINT_AGE;
+        // A round at a pin also ends while its results are still arriving.
+        if is_pinned && contributions.has_saturated_link {
+            self.replace_connections(subscriptions);
+        } else {
+            lease.is_drained =
+                self.synchronizer().get_age(&contributions.timed_state) < MAX_CHECKPOINT_AGE;
+        }
         Ok(contributions)
     }
 
@@ -351,7 +358,15 @@ impl Driver<'_> {
         let renewal =
             AbortOnDropHandle::new(tokio::spawn(self.session.clone().renew_openings(round)));
         let (renewals, permit) = (vec![renewal], Some(self.permit));
-        Ok(Contributions { verifier, timed_state, first_state, renewals, permit })
+        let has_saturated_link = self.forecast.has_saturated_link();
+        Ok(Contributions {
+            verifier,
+            timed_state,
+            first_state,
+            renewals,
+            permit,
+            has_saturated_link,
+        })
     }
 
     /// Fails if the session must stop. Any other error concerns only `coordinator`.

@@ -141,6 +141,11 @@ impl Forecast {
         Duration::from_secs_f64(self.received_bytes as f64 / rate)
     }
 
+    /// Returns whether the link has been the bottleneck for a second in all.
+    pub fn has_saturated_link(&self) -> bool {
+        self.link_rates.len() >= MIN_SAMPLE_COUNT
+    }
+
     /// Returns whether the results saturate their connections for long.
     pub fn is_congesting(&self) -> bool {
         let rate = self.link_rates.last().filter(|_| self.last_sample.1.is_saturated);

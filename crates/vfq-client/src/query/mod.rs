@@ -105,6 +105,7 @@ impl Session {
                 first_state,
                 renewals: _renewals,
                 permit,
+                ..
             } = contributions?;
             let earliest_state = earliest_state.get_or_insert(first_state).clone();
             let initial_cpu_time = stats.verify_cpu_time;
@@ -244,6 +245,7 @@ impl Session {
                     first_state,
                     renewals: Vec::new(),
                     permit: None,
+                    has_saturated_link: false,
                 });
             }
             synchronizer.sync().await?;

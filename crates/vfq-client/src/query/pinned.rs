@@ -35,6 +35,31 @@ pub(crate) struct PinnedStates(tokio::sync::Mutex<Vec<PinnedState>>);
 /// The owners that a query at a pin is waiting for, each with the last reported reason.
 pub(crate) type PendingOwners = Mutex<BTreeMap<OwnerId, ReportedReason>>;
 
+/// Limits the owners that one round asks to those whose results the link delivers in time.
+struct OwnerWindow {
+    max_owner_count: usize,
+    last_asked: Option<OwnerId>,
+}
+
+impl OwnerWindow {
+    /// Returns the next of the `missing` owners. They take turns, so an offline one blocks no other.
+    fn select_owners(&mut self, mut missing: Vec<OwnerId>) -> Vec<OwnerId> {
+        let next_index = missing.partition_point(|&owner| Some(owner) <= self.last_asked);
+        missing.rotate_left(next_index);
+        missing.truncate(self.max_owner_count);
+        self.last_asked = missing.last().copied();
+        missing
+    }
+
+    fn record_round(&mut self, asked_count: usize, missing_count: usize, has_saturated_link: bool) {
+        if !has_saturated_link {
+            self.max_owner_count = self.max_owner_count.saturating_mul(2);
+        } else if 2 * missing_count > asked_count {
+            self.max_owner_count = asked_count.div_ceil(2);
+        }
+    }
+}
+
 impl Session {
     /// Returns the state of the pin `name` under a fresh checkpoint.
     pub async fn get_pinned_state(&self, name: &str) -> Result<VerifiedState, QueryError> {
@@ -98,11 +123,15 @@ impl Session {
             }
             let (owner_count, mut delay, mut renewals) =
                 (missing.len(), MIN_RETRY_DELAY, Vec::new());
+            let mut window = OwnerWindow { max_owner_count: owner_count, last_asked: None };
             while !missing.is_empty() {
                 pending.lock().clone_from(&missing);
-                let part = plan.restrict_owners(&verifier, missing.keys().copied().collect());
+                let asked = window.select_owners(missing.keys().copied().collect());
+                let part = plan.restrict_owners(&verifier, asked.iter().copied().collect());
+                let mut has_saturated_link = false;
                 match self.run_machine(part, stats, &mut |_, _| ()).await {
                     Ok(round) => {
+                        has_saturated_link = round.has_saturated_link;
                         check_group_limit(&round.verifier)?;
                         let slots = || round.verifier.list_slots();
                         if slots().any(|slots| slots.list_filled().next().is_some()) {
@@ -120,6 +149,8 @@ impl Session {
                 }
                 missing = list_missing_owners(&verifier);
                 pending.lock().clone_from(&missing);
+                let missing_count = asked.iter().filter(|it| missing.contains_key(it)).count();
+                window.record_round(asked.len(), missing_count, has_saturated_link);
                 if self.has_new_pin_events(&timed_state.state).await? {
                     continue 'plan;
                 }
@@ -143,6 +174,7 @@ impl Session {
                 first_state,
                 renewals,
                 permit: None,
+                has_saturated_link: false,
             });
         }
     }
@@ -224,4 +256,27 @@ fn require_owners(
     let excluded = BTreeMap::from_iter(absent.chain(excluded));
     verifier.restrict_owners(|owner| owners.contains(&owner));
     if excluded.is_empty() { Ok(()) } else { Err(PinError::OwnersChanged(excluded)) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn window_halves_only_if_a_saturated_link_loses_most_results() {
+        let mut window = OwnerWindow { max_owner_count: 8, last_asked: None };
+        for (expected, missing_count, has_saturated_link) in [
+            (&[0, 1, 2, 3, 4, 5, 6, 7][..], 8, false),
+            (&[0, 1, 2, 3, 4, 5, 6, 7], 4, true),
+            (&[0, 1, 2, 3, 4, 5, 6, 7], 8, true),
+            (&[0, 1, 2, 3], 3, true),
+            (&[4, 5], 0, true),
+            (&[6, 7], 2, false),
+            (&[0, 1, 2, 3], 0, true),
+        ] {
+            let asked = window.select_owners((0..8).map(OwnerId).collect());
+            assert_eq!(Vec::from_iter(asked.iter().map(|owner| owner.0)), expected);
+            window.record_round(asked.len(), missing_count, has_saturated_link);
+        }
+    }
 }

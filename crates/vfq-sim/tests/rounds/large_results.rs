@@ -6,12 +6,13 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::sync::Notify;
 use tokio::time::sleep;
-use vfq_client::{QueryError, Session, SessionOptions};
+use vfq_client::{QueryError, QueryOptions, Session, SessionOptions};
 use vfq_coordinator::{FaultHook, Interception};
 use vfq_net::LinkShape;
 use vfq_protocol::{Request, Response};
 use vfq_sim::cluster::ClusterSettings;
 
+use crate::pins::create_pin;
 use crate::{Network, OWNER_COUNT, SQL, skip_row_proofs};
 
 const ROW_COUNT: u64 = 150_000;
@@ -96,4 +97,15 @@ async fn result_that_cannot_arrive_in_time_is_refused_after_one_request() {
         assert_eq!(network.probe.evaluations.borrow().len(), OWNER_COUNT as usize);
         assert_eq!(session.query(SQL, &options).await.unwrap().stats.round_count, 1);
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn result_that_is_too_large_for_one_round_arrives_at_a_pin() {
+    let (network, sql) = (start_network(None).await, LARGE_STATEMENTS[0]);
+    let expected = network.session.query(sql, &skip_row_proofs(1.0)).await.unwrap();
+    create_pin(&network.cluster, "study").await;
+    let session = connect_slow_session(&network, sql, 11).await;
+    let options = QueryOptions { pin: Some("study".into()), ..skip_row_proofs(1.0) };
+    let answer = session.query(sql, &options).await.unwrap();
+    assert!(answer.table() == expected.table());
 }

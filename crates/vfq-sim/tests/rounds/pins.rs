@@ -60,7 +60,7 @@ async fn submit_action(cluster: &InProcessCluster, action: Action) {
 }
 
 /// Creates the pin `name`, appends at every owner, and returns the answer from before that.
-async fn create_pin(cluster: &InProcessCluster, name: &str) -> Answer {
+pub async fn create_pin(cluster: &InProcessCluster, name: &str) -> Answer {
     let session = cluster.connect_analyst(0).await.unwrap();
     let expected = session.query(SQL, &skip_row_proofs(1.0)).await.unwrap();
     submit_action(cluster, Action::CreatePin { name: name.into(), lifetime_ms: 1 << 30 }).await;
