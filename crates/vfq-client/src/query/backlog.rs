@@ -17,6 +17,9 @@ use crate::QueryError;
 
 /// The time in which a batch must start. Under overload, it is also the longest expected wait.
 const MAX_DELAY: Duration = Duration::from_secs(3);
+/// Later overload refuses no query that has arrived within this time of a batch's start. A longer
+/// time would also keep more of the start of a steady overload.
+const BURST_DURATION: Duration = Duration::from_millis(500);
 /// This many queries may wait, and may join a batch later, before the window counts as overloaded.
 const TOLERATED_QUERY_COUNT: usize = 16;
 /// Refusals do not begin at a shorter expected wait.
@@ -39,6 +42,8 @@ struct BacklogState {
     batch_start_time: Option<Instant>,
     /// The most unfinished queries within [`MAX_DELAY`] of `batch_start_time`.
     batch_size: usize,
+    /// The last waiter that has arrived within [`BURST_DURATION`] of `batch_start_time`.
+    last_burst_id: u64,
     /// The most unfinished queries since the last refusal or empty queue, and when that was reached.
     peak: Option<(usize, Instant)>,
     last_refusal_time: Option<Instant>,
@@ -102,11 +107,17 @@ impl BacklogState {
         }
         self.arrival_count += 1;
         self.waiters.insert(self.arrival_count, sender);
+        let is_refusing = is_recent(self.last_refusal_time);
+        if !is_refusing && self.batch_start_time.is_some_and(|time| now < time + BURST_DURATION) {
+            self.last_burst_id = self.arrival_count;
+        }
         let is_growing = query_count > self.batch_size + TOLERATED_QUERY_COUNT
             && self.waiters.len() > TOLERATED_QUERY_COUNT
             && self.estimate_wait() > TOLERATED_WAIT;
-        if is_growing || is_recent(self.last_refusal_time) {
-            while self.waiters.len() > self.admission_times.len().max(1) {
+        if is_growing || is_refusing {
+            while self.waiters.len() > self.admission_times.len().max(1)
+                && self.waiters.last_key_value().is_some_and(|(&id, _)| id > self.last_burst_id)
+            {
                 self.waiters.pop_last();
                 (self.last_refusal_time, self.batch_size, self.peak) = (Some(now), 0, None);
             }
@@ -193,6 +204,14 @@ mod tests {
         let start_times = list_start_times(500, 2).chain(list_start_times(9, 60));
         assert_eq!(run_clients(start_times, 1).await.0, 1_540);
         assert_eq!(run_clients(list_start_times(200, 1), 5).await.0, 1_000);
+    }
+
+    /// The overload ends long before the batch, so that only the batch is answered.
+    #[tokio::test(start_paused = true)]
+    async fn later_overload_refuses_no_query_of_a_batch() {
+        let later_times = list_start_times(30, 5).map(|time| time + SECOND);
+        let start_times = repeat_n(Duration::ZERO, 200).chain(later_times);
+        assert_eq!(run_clients(start_times, 1).await.0, 200);
     }
 
     #[tokio::test(start_paused = true)]
