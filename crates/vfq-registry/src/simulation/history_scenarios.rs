@@ -135,23 +135,24 @@ fn node_repeats_an_unanswered_block_request_with_few_blocks() -> Result<(), Viol
     cluster.restore_disk(0, Files::new());
     cluster.check_after_faults()?;
     let archive = cluster.hosts[0].latest_log.as_ref().unwrap().archive.clone();
-    archive.store.mark_missing(Stream::Entries, 0..archive.head.get_block_count(Stream::Entries));
+    let block_count = archive.head.get_block_count(Stream::Entries);
+    archive.store.mark_missing(Stream::Entries, 0..block_count);
+    // A new search prefers the blocks that a read has failed on, so the scrubber must find no first one.
+    for index in 0..block_count {
+        assert!(archive.store.read_block(BlockId { stream: Stream::Entries, index }).is_err());
+    }
 
     let (node, mut effects) = (cluster.hosts[0].node.as_mut().unwrap(), Effects::default());
     for _ in 0..2_500 / TICK_INTERVAL.as_millis() {
         node.tick(&mut effects);
         node.flush(&mut effects);
     }
-    let requests = effects.messages.iter().filter_map(|(_, message)| match message {
-        PeerMessage::BlockRequest { first, block_count, .. } => Some((*first, *block_count)),
+    let block_counts = effects.messages.iter().filter_map(|(_, message)| match message {
+        PeerMessage::BlockRequest { block_count, .. } => Some(*block_count),
         _ => None,
     });
-    let requests = Vec::from_iter(requests);
-    let [(_, 17..=256), (repeated, 16), (last, last_count)] = requests[..] else {
-        panic!("{requests:?}");
-    };
-    // The third request starts a new search, which prefers a block that the scrubber has failed on.
-    assert!(last_count == 16 || (last_count == 1 && last != repeated), "{requests:?}");
+    let block_counts = Vec::from_iter(block_counts);
+    assert!(matches!(block_counts[..], [17..=256, 16, 16]), "{block_counts:?}");
     Ok(())
 }
 
