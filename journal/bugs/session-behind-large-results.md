@@ -8,5 +8,5 @@
 - **Fix:** [classes of sizes with their own windows and connections, a forecast, and the earlier bound](../large-results.md).
 - **Tests:** `counts_overtake_a_large_result_of_their_session`, `result_that_cannot_arrive_in_time_is_refused_after_one_request`, and those in
   `query/{backlog,concurrency,forecast}.rs`.
-- **Cost:** up to two more connections to each coordinator while a session has large results. The largest class evaluates one table at a time, so three tables
+- **Cost:** one more connection to each coordinator while a session has large results. The largest class evaluates one table at a time, so three tables
   of 12 MB took 14.4 s instead of 11.0. A pool of threads that keeps growing for over 3 s, to a wait above 5 s, is refused like any excess load.

@@ -1,7 +1,7 @@
 //! Limits the queries that a session has in rounds to those that its link and its cores finish
 //! while they are fresh. The others wait here unsent, or the [`Backlog`] refuses them.
 //!
-//! Each class of result sizes has its own window, so a query never waits for a much larger one.
+//! Each class of result sizes has its own window, so a small query never waits for a large one.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,15 +19,16 @@ use crate::QueryError;
 const WINDOW_BYTES: u32 = 8 << 20;
 /// Bounds the number of queries in a window at 64.
 const MIN_QUERY_BYTES: u32 = WINDOW_BYTES / 64;
-/// The most link time, or processor time, that the queries of one window take. All four windows
+/// The most link time, or processor time, that the queries of one window take. All three windows
 /// together then fit into the freshness of a checkpoint.
 const WINDOW_TIME: Duration = Duration::from_secs(2);
 /// Until a result has shown its cost, a window holds this fraction of [`WINDOW_BYTES`]. That takes a
 /// third of a checkpoint's freshness at 5 Mbit/s.
 const INITIAL_WINDOW_DIVISOR: f64 = 4.0;
-/// The greatest estimate of each class, and whether its results use separate connections.
-const SIZE_CLASSES: [(u64, bool); 4] =
-    [(MIN_QUERY_BYTES as u64, false), (1 << 20, false), (8 << 20, true), (u64::MAX, true)];
+/// The greatest estimate of each class, and whether its results use separate connections. A result
+/// of the last class can need the whole link, so all of those share one window.
+const SIZE_CLASSES: [(u64, bool); 3] =
+    [(MIN_QUERY_BYTES as u64, false), (1 << 20, false), (u64::MAX, true)];
 
 pub(crate) struct ConcurrencyLimit {
     classes: [SizeClass; SIZE_CLASSES.len()],
@@ -130,12 +131,22 @@ mod tests {
     #[tokio::test]
     async fn full_windows_of_larger_results_delay_no_smaller_one() {
         let limit = ConcurrencyLimit::default();
-        let sizes = [100 << 20, 2 << 20, 1 << 20, 100];
+        let sizes = [2 << 20, 1 << 20, 100];
         for bytes in sizes {
             limit.acquire_permit(bytes).await.unwrap().link_time = Duration::from_millis(1);
         }
         let windows = sizes.map(|bytes| fill_window(&limit, bytes));
-        assert_eq!(windows.map(|permits| permits.len()), [1, 4, 8, 64]);
+        assert_eq!(windows.map(|permits| permits.len()), [4, 8, 64]);
+    }
+
+    #[tokio::test]
+    async fn results_that_can_need_the_whole_link_take_turns() {
+        for [first, second] in [[2 << 20, 100 << 20], [100 << 20, 2 << 20]] {
+            let limit = ConcurrencyLimit::default();
+            let _permit = limit.acquire_permit(first).await.unwrap();
+            assert!(fill_window(&limit, second).is_empty());
+            assert_eq!(fill_window(&limit, 100).len(), 64);
+        }
     }
 
     #[tokio::test]
