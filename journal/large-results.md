@@ -40,7 +40,7 @@ were refused. The script does not print whether the session or the owners' backl
 
 ## What remains
 
-- A refusal needs about a second of receiving, and the owners have uploaded their results by then. A session does not remember the statement.
+- A refusal needs [3 s](bugs/brief-slowdown-refuses-a-result.md) of receiving, and the owners have uploaded their results by then. A session does not remember the statement.
 - The rate is that of the class's connections. Another large class, or another process on the link, lowers it, and can cause a refusal that a retry avoids.
 - One result is verified on one core.
 - [No rule](bugs/second-pool-is-refused.md) tells a pool that starts gradually from a permanent excess load.

@@ -18,6 +18,9 @@ use crate::QueryError;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 /// The link's rate is the median of at least this many intervals in which it was saturated.
 const MIN_SAMPLE_COUNT: usize = 4;
+/// A refusal before the round's end needs this many, and assumes the rate of the fastest quarter, so
+/// that a brief slowdown causes none.
+const MIN_REFUSAL_SAMPLE_COUNT: usize = 12;
 /// A last interval that is this much faster than the median shows that TCP is still accelerating.
 const MAX_RATE_GROWTH: f64 = 1.5;
 /// The rate, in bytes a second, of a link that has not been seen saturated: 100 Mbit/s.
@@ -137,7 +140,7 @@ impl Forecast {
     pub fn compute_link_time(&self) -> Duration {
         // Unlike a refusal, a smaller window needs no certainty about the rate.
         let highest_rate = || self.link_rates.iter().copied().reduce(f64::max);
-        let rate = self.find_link_rate().or_else(highest_rate).unwrap_or(ASSUMED_LINK_RATE);
+        let rate = self.find_median_rate().or_else(highest_rate).unwrap_or(ASSUMED_LINK_RATE);
         Duration::from_secs_f64(self.received_bytes as f64 / rate)
     }
 
@@ -158,27 +161,26 @@ impl Forecast {
     pub fn check_arrival(&self) -> Result<(), QueryError> {
         let Some(round) = &self.round else { return Ok(()) };
         let Some((start, _)) = self.predict_results() else { return Ok(()) };
-        self.check_time(round.expiry.saturating_duration_since(start).div_f64(CERTAIN_SHARE))
+        let max_time = round.expiry.saturating_duration_since(start).div_f64(CERTAIN_SHARE);
+        self.check_time(max_time, self.find_link_rate(MIN_REFUSAL_SAMPLE_COUNT, 75))
     }
 
     /// Fails if the round has lasted half of its freshness at `now`, and its size accounts for that.
     pub fn check_repeat(&self, now: Instant) -> Result<(), QueryError> {
         match self.round.as_ref().is_some_and(|round| now + MAX_CHECKPOINT_AGE / 2 > round.expiry) {
-            true => self.check_time(Duration::ZERO),
+            true => self.check_time(Duration::ZERO, self.find_median_rate()),
             false => Ok(()),
         }
     }
 
     /// Fails if the results take longer than `max_time`, and than half of a checkpoint's freshness.
     /// Otherwise a delay has another cause, which a new round may not have.
-    fn check_time(&self, max_time: Duration) -> Result<(), QueryError> {
+    fn check_time(&self, max_time: Duration, link_rate: Option<f64>) -> Result<(), QueryError> {
         let Some((_, size_bytes)) = self.predict_results() else { return Ok(()) };
         let max_seconds = max_time.max(MAX_CHECKPOINT_AGE / 2).as_secs_f64();
         let cpu_rate = (self.cpu_time >= MIN_CPU_TIME)
             .then(|| self.received_bytes as f64 / self.cpu_time.as_secs_f64());
-        for (subject, rate) in
-            [("link receives", self.find_link_rate()), ("machine verifies", cpu_rate)]
-        {
+        for (subject, rate) in [("link receives", link_rate), ("machine verifies", cpu_rate)] {
             if let Some(rate) = rate.filter(|rate| size_bytes / rate > max_seconds) {
                 return Err(QueryError::Overloaded(format!(
                     "the results have about {:.1} MB, of which this {subject} {:.2} MB/s, so they \
@@ -216,11 +218,15 @@ impl Forecast {
         Some((start, owner_bytes * round.owner_count as f64))
     }
 
-    fn find_link_rate(&self) -> Option<f64> {
-        let last_rate = *self.link_rates.get(MIN_SAMPLE_COUNT - 1..)?.last()?;
+    fn find_median_rate(&self) -> Option<f64> {
+        self.find_link_rate(MIN_SAMPLE_COUNT, 50)
+    }
+
+    fn find_link_rate(&self, min_sample_count: usize, percentile: usize) -> Option<f64> {
+        let last_rate = *self.link_rates.get(min_sample_count - 1..)?.last()?;
         let mut rates = self.link_rates.clone();
         rates.sort_by(f64::total_cmp);
-        Some(rates[rates.len() / 2]).filter(|median| last_rate <= MAX_RATE_GROWTH * median)
+        Some(rates[rates.len() * percentile / 100]).filter(|it| last_rate <= MAX_RATE_GROWTH * it)
     }
 }
 
@@ -236,7 +242,7 @@ mod tests {
     use super::*;
 
     const LANE: LaneId = LaneId { round: RoundId(7), lane: Lane::Slow };
-    const STEADY_RATES: [u64; 4] = [10; 4];
+    const STEADY_RATES: [u64; 12] = [10; 12];
 
     /// Returns the forecast for 1,000 owners, after each coordinator has announced its `sizes_mb` for
     /// 100 of them, and the link has had `rates_mb` a second.
@@ -264,10 +270,14 @@ mod tests {
             (&[2_000, 1], &STEADY_RATES, false),
             (&[2_000, 2_000, 1, 1], &STEADY_RATES, false),
             (&[20, 20, 20, 0], &STEADY_RATES, true),
-            (&[20, 20], &[10, 10, 10], false),
-            (&[9, 9], &[0, 10, 0, 10, 0, 10, 0, 10], true),
-            (&[20, 20], &[1, 2, 4, 8], false),
-            (&[9, 9], &[10, 1, 0, 0, 0, 10, 10], false),
+            (&[20, 20], &STEADY_RATES[1..], false),
+            (&[9, 9], &[0, 10].repeat(12), true),
+            (&[20, 20], &[1, 1, 1, 1, 1, 1, 1, 1, 1, 2, 4, 8], false),
+            (&[9, 9], &[10, 1, 0, 0, 0, 10, 10].repeat(3), false),
+            // A slowdown of 2 s, at the start or later.
+            (&[9, 9], &[1; 8], false),
+            (&[9, 9], &[1, 1, 1, 1, 1, 1, 1, 1, 10, 10, 10, 10], false),
+            (&[9, 9], &[10, 10, 10, 10, 1, 1, 1, 1, 1, 1, 1, 1], false),
         ] {
             let result = build_forecast(Instant::now(), sizes_mb, rates_mb).check_arrival();
             assert_eq!(result.is_err(), is_refused, "{sizes_mb:?} {rates_mb:?}: {result:?}");
