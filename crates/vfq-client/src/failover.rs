@@ -1,10 +1,11 @@
 //! Runs a request that any coordinator can serve, so that no single coordinator can block it.
 
 use std::collections::VecDeque;
+use std::pin::pin;
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 use vfq_net::hedge::{HedgeEvent, HedgedAttempts, TransferTimer};
 use vfq_net::{Link, LinkError, Refusal};
 use vfq_protocol::RequestError;
@@ -42,6 +43,27 @@ pub(crate) async fn ask_any_coordinator<T, F: Future<Output = Result<T, QueryErr
     attempt: impl Fn(Link) -> F,
 ) -> Result<T, QueryError> {
     run_attempts(table, operation, timeouts, Link::is_receiving, attempt).await
+}
+
+/// [`ask_any_coordinator`] for a request that a coordinator answers at once. One that is silent until
+/// the hedge is demoted, so that later requests do not wait for it again.
+pub(crate) async fn ask_responsive_coordinator<T, F: Future<Output = Result<T, QueryError>>>(
+    table: &RoutingTable,
+    operation: &str,
+    timeouts: Timeouts,
+    attempt: impl Fn(Link) -> F,
+) -> Result<T, QueryError> {
+    let attempt = &attempt;
+    let run_attempt = |link: Link| async move {
+        let mut call = pin!(attempt(link.clone()));
+        if let Ok(result) = timeout(timeouts.hedge_delay, &mut call).await {
+            return result;
+        }
+        let peer = table.peers.iter().find(|peer| peer.link.endpoint() == link.endpoint());
+        peer.filter(|_| !link.is_receiving()).into_iter().for_each(|peer| peer.demote());
+        call.await
+    };
+    ask_any_coordinator(table, operation, timeouts, run_attempt).await
 }
 
 /// [`ask_any_coordinator`], where `has_reply` tells whether a link's reply is arriving or is being
@@ -209,6 +231,25 @@ mod tests {
             |link: &Link| link.endpoint().public_key == derive_key("coordinator", 0).public_key();
         assert_eq!(time_request(TIMEOUTS, 2, is_first).await, Some(1_500));
         assert_eq!(time_request(TIMEOUTS, 2, |_| true).await, Some(6_000));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn silent_coordinator_delays_only_one_of_many_requests() {
+        let socket = TcpListener::bind("127.0.0.1:0").unwrap();
+        let table = RoutingTable::connect_silent_peers(&socket, 2);
+        table.peers.iter().for_each(|peer| peer.link.set_stalled(true));
+        let attempt = async |link: Link| {
+            if link.endpoint() == table.peers[0].link.endpoint() {
+                std::future::pending::<()>().await;
+            }
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            Ok(())
+        };
+        let start = Instant::now();
+        for _ in 0..64 {
+            ask_responsive_coordinator(&table, "test", TIMEOUTS, attempt).await.unwrap();
+        }
+        assert!(start.elapsed() < 2 * TIMEOUTS.hedge_delay && table.peers[1].is_healthy());
     }
 
     #[tokio::test(start_paused = true)]

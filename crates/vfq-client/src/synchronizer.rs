@@ -23,7 +23,7 @@ use crate::QueryError;
 use crate::blocking::run_blocking;
 use crate::clock::{Clock, measure_cpu_time};
 use crate::coordinators::Coordinators;
-use crate::failover::{Timeouts, ask_any_coordinator, run_attempts};
+use crate::failover::{Timeouts, ask_responsive_coordinator, run_attempts};
 use crate::log_window::{LogWindow, Operation};
 use crate::session_file::{FORK_EVIDENCE_FORMAT, SessionFile};
 
@@ -302,7 +302,7 @@ impl Synchronizer {
         tokio::select! {
             biased;
             true = is_proved_locally => Ok(()),
-            result = ask_any_coordinator(&table, "no consistency proof", timeouts, attempt) => result,
+            result = ask_responsive_coordinator(&table, "no consistency proof", timeouts, attempt) => result,
         }
     }
 
