@@ -7,5 +7,6 @@
   row log and retractions, which also serves earlier releases. A digest of the live rows would accept more, but no stored load has the hashes of the rows that it retracted.
 - **Limits:** An earlier procedure takes back a wrong file by omitting it, and expects a later file to supply the records that both had. So the reload also ends
   if the first and last inputs are repeated and the last appends more rows than it did. An omitted file that overlaps the last is thus lost without `accept-backup`.
-- **Tests:** `undone_and_new_loads_do_not_end_a_reload`, `reload_needs_no_undone_or_superseded_load`, `owner_reset_with_an_empty_directory_waits_for_all_loads`.
+  That rule holds only if all inputs in effect are appends. A later tester showed that an export with a predecessor, or a load after an omitted list of patients, always met it.
+- **Tests:** `undone_and_new_loads_do_not_end_a_reload`, `export_that_had_a_predecessor_does_not_end_a_reload`, `reload_needs_no_undone_or_superseded_load`, `owner_reset_with_an_empty_directory_waits_for_all_loads`.
 - **Cost:** Two hashes for each load in effect, for each root. Any different export now needs `accept-backup`, also a larger one.

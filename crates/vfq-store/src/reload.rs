@@ -30,7 +30,7 @@ pub struct Reload {
 pub(crate) struct InputSummary {
     /// Covers every input, and their order except among consecutive appends.
     digest: u64,
-    /// Covers the first and the last input.
+    /// Covers the first and the last input if all are appends, and otherwise is part of `digest`.
     boundary_digest: u32,
     /// The rows that the last load has appended.
     last_row_count: u64,
@@ -101,7 +101,7 @@ impl StoredRows {
             inputs.push((hash, declared.mode, load.get_rows()));
         }
         inputs.reverse();
-        let mut digest = 0u64;
+        let (mut digest, mut has_only_appends) = (0u64, true);
         let summaries = inputs.iter().map(|(hash, mode, rows)| {
             let hash_pair =
                 |first: u64| truncate_hash(hash_value("vfq/reload-pair/v1", &(first, hash)));
@@ -109,7 +109,10 @@ impl StoredRows {
                 LoadMode::Append => digest.wrapping_add(*hash),
                 _ => hash_pair(digest),
             };
-            let boundary_digest = hash_pair(inputs[0].0) as u32;
+            // An export also appends more rows without its predecessor, and any load without a list.
+            has_only_appends &= *mode == LoadMode::Append;
+            let boundary_digest =
+                if has_only_appends { hash_pair(inputs[0].0) } else { digest } as u32;
             InputSummary { digest, boundary_digest, last_row_count: rows.end - rows.start }
         });
         Some(summaries.collect())

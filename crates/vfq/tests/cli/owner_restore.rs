@@ -188,6 +188,25 @@ fn reload_needs_no_undone_or_superseded_load() {
 }
 
 #[test]
+fn export_that_had_a_predecessor_does_not_end_a_reload() {
+    let clinic = Clinic::start();
+    let ingest_export = |day: u32| {
+        let flags =
+            format!("--id-column claim_id --source fills --mode replace --as-of 2026-01-0{day}");
+        clinic.ingest_text(&flags, &format_claims(100..110 + day)).assert_success();
+    };
+    ingest_claims(&clinic, 0..10);
+    ingest_claims(&clinic, 10..20);
+    (1..=2).for_each(ingest_export);
+    clinic.kill_process();
+    clinic.delete_data();
+    reset_owner(&clinic);
+    ingest_claims(&clinic, 0..10);
+    ingest_export(2);
+    assert_eq!(get_registry_status(&clinic), "no_root");
+}
+
+#[test]
 #[should_panic(expected = "known issue: a reload omits a file")]
 fn known_issue_reload_of_overlapping_files_waits_for_each() {
     let clinic = reset_with_empty_directory(&[0..10, 10..30, 25..40]);
