@@ -195,7 +195,10 @@ pub(super) trait TermTraces {
                 (count @ 1.., HavingColumn::Difference(left, right)) => {
                     let mut bounds = [(left, right, -1), (right, left, 1)].into_iter().filter_map(
                         |(term, constant, sign): (_, _, i64)| {
-                            let is_bound = self.get_trace(term)?.is_count
+                            // An upper bound on a sum also reveals the tests of its addends.
+                            let trace = self.get_trace(term)?;
+                            let is_bound = trace.is_count
+                                && trace.test_count == 0
                                 && matches!(constant, Term::Constant { .. })
                                 && set.contains(&sign.into()) == outcome;
                             let limit = self.get_cell(constant).to_float().filter(|_| is_bound)?;
