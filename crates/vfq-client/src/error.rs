@@ -91,8 +91,9 @@ pub enum PinError {
     #[error("a query can name its owners only at a pin")]
     OwnersWithoutPin,
     #[error(
-        "an answer at a pin needs all of its owners, and these did not answer within {timeout:?}: {}; {PIN_REMEDY}",
-        describe_reasons(.owners)
+        "an answer at a pin needs all of its owners, and these did not answer within {timeout:?}: {}; {}",
+        describe_reasons(.owners),
+        select_pin_remedy(.owners)
     )]
     Pending { owners: BTreeMap<OwnerId, ReportedReason>, timeout: Duration },
     #[error(
@@ -179,6 +180,18 @@ fn describe_unproved(owners: &[(OwnerId, ExclusionReason)]) -> String {
     Vec::from_iter(descriptions).join(", ")
 }
 
+/// Advises the removal of an owner only if some reason in `owners` is a failure of that owner.
+fn select_pin_remedy(owners: &BTreeMap<OwnerId, ReportedReason>) -> &'static str {
+    let is_limit =
+        |reason| matches!(reason, ReportedReason::RateLimit | ReportedReason::BandwidthLimit);
+    if owners.values().all(|&reason| reason.is_coordinator_failure() || is_limit(reason)) {
+        "the cause is this link, a coordinator or an owner's limit, so raise the timeout, or use \
+         fewer statements or groups"
+    } else {
+        PIN_REMEDY
+    }
+}
+
 fn describe_reasons(owners: &BTreeMap<OwnerId, impl Copy + Into<ExclusionReason>>) -> String {
     describe_owners(owners.iter().map(|(owner, &reason)| format!("{owner} ({})", reason.into())))
 }
@@ -194,4 +207,23 @@ pub(crate) fn describe_owners(owners: impl IntoIterator<Item: ToString>) -> Stri
 
 fn describe_path(path: &Option<PathBuf>) -> String {
     path.as_ref().map(|path| format!("; the evidence is in {}", path.display())).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pending_pin_advises_a_revocation_only_for_a_failed_owner() {
+        use ReportedReason::*;
+        for (reasons, is_expected) in [
+            (&[Timeout, Unreachable, Overloaded, RateLimit, BandwidthLimit][..], false),
+            (&[Timeout, Offline], true),
+            (&[NoRowProof], true),
+        ] {
+            let owners = (0..).map(OwnerId).zip(reasons.iter().copied()).collect();
+            let message = PinError::Pending { owners, timeout: Duration::ZERO }.to_string();
+            assert_eq!(message.contains("vfq steward revoke"), is_expected, "{message}");
+        }
+    }
 }
