@@ -135,7 +135,7 @@ fn print_next_step(
             "warning: this node's key has no origin-*.used file, so it may have run before. A new \
              registry starts only if most nodes have that file at their first join. For a new \
              network, generate the keys with this release, move each with its *.used file, and \
-             repeat vfq steward init"
+             repeat vfq steward create"
         ));
     }
     let (name, role) = (&enrollment.party.name, enrollment.party.role.name());
