@@ -132,7 +132,8 @@ class Answer(Report):
         the same owners.
 
         Args:
-            timeout: In seconds. The default lasts until the owners' deadline, four periods after the query.
+            timeout: In seconds. The default lasts until the owners' deadline, four periods after
+                the query.
             on_progress: Called on this thread while attestations arrive.
 
         Raises:
