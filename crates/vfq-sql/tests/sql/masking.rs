@@ -340,6 +340,20 @@ fn known_issue_test_of_a_small_group_masks_no_other_outer_group() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: an outer key tests a small count")]
+fn known_issue_mask_hides_a_count_that_an_outer_key_tests() {
+    let owner = Owner::new([(20, 100); 30].into_iter().chain([(40, 100); 3]));
+    let [wrong_guess, right_guess] = [2, 3].map(|count| {
+        let rows = owner.list_masked_rows(&format!(
+            "SELECT hit, COUNT(*) FROM (SELECT CASE WHEN COUNT(*) = {count} THEN 1 ELSE 0 END AS hit \
+             FROM records GROUP BY age) t GROUP BY hit"
+        ));
+        rows.iter().filter(|row| !(1..11).contains(&row.selection_count)).count()
+    });
+    assert_eq!(wrong_guess, right_guess, "known issue: an outer key tests a small count");
+}
+
+#[test]
 #[should_panic(expected = "known issue: arithmetic tests a small count")]
 fn known_issue_mask_hides_a_count_that_arithmetic_tests() {
     let owner = Owner::new([(20, 100); 30].into_iter().chain([(40, 100); 3]));
