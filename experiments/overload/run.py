@@ -44,10 +44,13 @@ def read_cpu_seconds(pid: int) -> float:
 
 
 def print_report(samples: list[dict[str, Any]]) -> None:
-    intervals = collections.defaultdict(lambda: collections.defaultdict(list))
+    intervals: dict[int, dict[str, list[float]]] = collections.defaultdict(
+        lambda: collections.defaultdict(list)
+    )
     totals = collections.defaultdict(list)
     for sample in samples:
         outcome = sample["outcome"]
+        detail: Any
         kind, detail = ("refused", "") if outcome == "refused" else next(iter(outcome.items()))
         times = intervals[int(sample["at_ms"] / 1000 / INTERVAL_SECONDS)]
         times[kind].append(sample["response_ms"])
@@ -78,7 +81,7 @@ def run_load(vfq: str, directory: Path, bottleneck: str, options: list[str]) -> 
     os.sched_setaffinity(0, cores[layout["owner"][1] :])
     initial_times = [read_cpu_seconds(pid) for _, _, pid in processes]
     records = [directory / f"{index}.rec" for index in range(GENERATOR_COUNT)]
-    command = [vfq, "bench", "--dir", directory, "--checks", "0", *options]
+    command = [vfq, "bench", "--dir", str(directory), "--checks", "0", *options]
     command += ["--start-at", str(int(time.time()) + 4), "--shards", str(GENERATOR_COUNT)]
     generators = [
         subprocess.Popen([*command, "--shard", str(index), "--record", record])
