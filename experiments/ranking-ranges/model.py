@@ -16,8 +16,8 @@ def draw_shares(weights: np.ndarray, chapters: np.ndarray, rng: np.random.Genera
     """Return the shares of one owner, which has up to 40% of its rows in one more chapter."""
     is_special = chapters == rng.choice(chapters, p=weights)
     share = rng.uniform(0, 0.4)
-    special_shares: np.ndarray = weights * is_special / weights[is_special].sum()
-    return (1 - share) * weights + share * special_shares
+    special_shares = weights * is_special / weights[is_special].sum()
+    return np.asarray((1 - share) * weights + share * special_shares)
 
 
 def assign_ranges(counts: np.ndarray, max_count: float) -> np.ndarray:
