@@ -104,3 +104,5 @@ refused hundreds of statements as overload.
 **The tail is slower.** The p95 rose by 18 to 54% with all five other seeds, and the p99 by 23 to 143% with four of them. The cause was not
 measured. The candidates, by reading, are the longer waits for owners whose work explains their delay, the fast lane's inline timeout of 100 ms
 instead of 200, the charge for certificates on each owner's reply path, and unwinding in release builds.
+
+One cause was found later: [an owner that stalled after a late reply](bugs/stall-after-late-reply-delays-queries.md). The owners' reply path had become [2 to 3% slower](block-cache.md).

@@ -131,3 +131,21 @@ does the leader's rule find it? The 82 machines run the same statements with eac
 
 How do release `42ba8e10` and the new code compare on the same machines, on seeds that nothing was tuned on, and does the new code's latency hold through three periods with certifiers?
 Both networks run on the 82 machines, and take turns under load. Two further machines compare sampled answers with a row scan. Faults and overload follow on the same cluster.
+
+## Answers to the seventh to twelfth questions
+
+**Seventh.** Commit `8be4733d` collapsed. One owner machine lost 83% of its time, so that even an echo took 450 ms. 45% of the queries then failed or were refused, and one coordinator [aborted](bugs/overdue-time-in-future-aborts-coordinator.md),
+which I noticed only later. Without that machine and that coordinator, the p50 was 1,144 ms without certifiers and 4,216 with them. The slowest echo took 35 to 48 ms and the last reply 210 to 500, so the product added most of the delay.
+The client's assessment of late owners took a fifth of the analysts' machines. **Eighth:** see [the feed](feed-bursts.md).
+
+**Ninth.** The collapse ended: no failure, with a p50 of 1,107 ms, or 658 without the two slowest owner machines. **Tenth:** [work stealing gained nothing](block-cache.md#work-stealing-in-the-simulator-which-was-not-kept).
+**Eleventh:** [nor did shorter rounds](round-length.md#at-full-size). That run of 180 s had a p50 of 331 ms and a p99 of 1,068, on the quietest machines of these clusters. No answer of these five questions was compared with a row scan.
+
+**Twelfth.** The figures are in [the benchmarks](../docs/benchmarks.md#peak-load), and [where the time goes](where-the-time-goes.md#release-42ba8e10-against-6f1c3aa0). No process exited.
+
+- The certifiers' feed had 22 GB after 40 minutes, and filled the VMs' disks. So a paused certifier, which the last run included, says nothing, and the time to Certified is not measured.
+- At 1,000 statements a second, the leader was 54% idle, but coordinators sent 80 to 250 MB/s and were 5 to 11% idle. Generators were 3 to 8% idle, and an answer took 0.9 MB and 51 ms of CPU.
+  10% of the queries failed, whereas `f5d7ce0a` had failed 0.1% at 1,170 a second, on a workload without rankings of full codes. Whether that is a regression is not known: the release did not get this run.
+  Refusals probably waited behind results, on the coordinators' links and the generators' cores. The smaller runs of [request deadlines](request-deadlines.md) had no failure.
+
+These clusters used 853 core-hours.
