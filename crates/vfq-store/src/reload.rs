@@ -25,16 +25,9 @@ pub struct Reload {
 }
 
 /// Identifies the inputs of the loads in effect: those that are neither undone nor superseded by a
-/// complete export of their source.
+/// complete export of their source. It covers their order except among consecutive appends.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct InputSummary {
-    /// Covers every input, and their order except among consecutive appends.
-    digest: u64,
-    /// Covers the first and the last input if all are appends, and otherwise is part of `digest`.
-    boundary_digest: u32,
-    /// The rows that the last load has appended.
-    last_row_count: u64,
-}
+pub(crate) struct InputSummary(u64);
 
 impl Reload {
     /// Returns the confirmed loads of the `voided` root, unless they leave no live row.
@@ -47,23 +40,13 @@ impl Reload {
 
     /// Returns whether one of `summaries` has the awaited inputs.
     pub(crate) fn matches_inputs(self, summaries: &[InputSummary]) -> bool {
-        self.inputs.is_some_and(|earlier| summaries.iter().any(|it| it.repeats_inputs(earlier)))
+        self.inputs.is_some_and(|earlier| summaries.contains(&earlier))
     }
 
     /// Returns whether `loads` make the awaited changes. A root of format 4 has no `retraction_digest`.
     pub(crate) fn matches_changes(self, loads: LoadDigest) -> bool {
         let spellings = [loads, LoadDigest { retraction_digest: None, ..loads }];
         spellings.map(hash_changes).contains(&self.changes_digest)
-    }
-}
-
-impl InputSummary {
-    /// Returns whether these loads repeat those of `earlier`. An input between the first and the
-    /// last may be absent only if the last one now supplies records that it had skipped as repeats.
-    fn repeats_inputs(self, earlier: Self) -> bool {
-        self.digest == earlier.digest
-            || self.boundary_digest == earlier.boundary_digest
-                && self.last_row_count > earlier.last_row_count
     }
 }
 
@@ -98,22 +81,16 @@ impl StoredRows {
             }
             let input = (&load.header.source, declared.mode, declared.range, declared.input);
             let hash = truncate_hash(hasher.hash_secretly("vfq/reload-input/v1", &input));
-            inputs.push((hash, declared.mode, load.get_rows()));
+            inputs.push((hash, declared.mode));
         }
         inputs.reverse();
-        let (mut digest, mut has_only_appends) = (0u64, true);
-        let summaries = inputs.iter().map(|(hash, mode, rows)| {
-            let hash_pair =
-                |first: u64| truncate_hash(hash_value("vfq/reload-pair/v1", &(first, hash)));
+        let mut digest = 0u64;
+        let summaries = inputs.iter().map(|(hash, mode)| {
             digest = match mode {
                 LoadMode::Append => digest.wrapping_add(*hash),
-                _ => hash_pair(digest),
+                _ => truncate_hash(hash_value("vfq/reload-pair/v1", &(digest, hash))),
             };
-            // An export also appends more rows without its predecessor, and any load without a list.
-            has_only_appends &= *mode == LoadMode::Append;
-            let boundary_digest =
-                if has_only_appends { hash_pair(inputs[0].0) } else { digest } as u32;
-            InputSummary { digest, boundary_digest, last_row_count: rows.end - rows.start }
+            InputSummary(digest)
         });
         Some(summaries.collect())
     }
@@ -131,8 +108,6 @@ fn truncate_hash(hash: Hash) -> u64 {
 impl Reload {
     /// Returns the value with the longest encoding.
     pub(crate) fn create_largest(end: Position) -> Self {
-        let (digest, last_row_count) = (u64::MAX, end.appended_count);
-        let inputs = Some(InputSummary { digest, boundary_digest: u32::MAX, last_row_count });
-        Self { end, changes_digest: digest, inputs }
+        Self { end, changes_digest: u64::MAX, inputs: Some(InputSummary(u64::MAX)) }
     }
 }

@@ -207,12 +207,29 @@ fn export_that_had_a_predecessor_does_not_end_a_reload() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a reload omits a file")]
-fn known_issue_reload_of_overlapping_files_waits_for_each() {
+fn reload_of_overlapping_files_waits_for_each() {
     let clinic = reset_with_empty_directory(&[0..10, 10..30, 25..40]);
     ingest_claims(&clinic, 0..10);
     ingest_claims(&clinic, 25..40);
-    assert_eq!(get_registry_status(&clinic), "no_root", "known issue: a reload omits a file");
+    assert_eq!(get_registry_status(&clinic), "no_root");
+    assert!(ingest_claims(&clinic, 10..30).ends_with("with 40 rows\n"));
+    assert_eq!(get_registry_status(&clinic), "active");
+}
+
+fn count_rows(clinic: &Clinic) -> serde_json::Value {
+    clinic.0.query_rows("SELECT COUNT(*) FROM records WHERE owner_id = 1")[0][0].clone()
+}
+
+/// The last file had added no row, because the omitted one had all its records.
+#[test]
+fn accepted_reload_without_a_wrong_file_has_the_records_of_the_others() {
+    let clinic = reset_with_empty_directory(&[0..100, 100..250, 100..200]);
+    ingest_claims(&clinic, 0..100);
+    ingest_claims(&clinic, 100..200);
+    assert_eq!(get_registry_status(&clinic), "no_root");
+    clinic.run_command("accept-backup").assert_success();
+    clinic.start_process();
+    assert_eq!(count_rows(&clinic), 200);
 }
 
 #[test]
