@@ -45,16 +45,3 @@ def known_issue_mask_excludes_no_owner_with_unkeyed_rows(network, is_control):
     network.require_answer(sql)
     exit_code = network.run_query(sql, "--min-cell-count=11").returncode
     return exit_code == 0, f"the masked sum has exit code {exit_code}"
-
-
-@declare_issue(r"mrn=QWERTZ")
-def known_issue_error_omits_a_patient_identifier_without_digits(network, is_control):
-    """Messages do not know which partition column is mapped to the key."""
-    network.create()
-    network.run_as("o0", "owner", "announce", "patient_id")
-    patient = "QWERTZ1" if is_control else "QWERTZ"
-    network.write_file(f"export/mrn={patient}/part.csv", "service_date\n2026-02-30\n")
-    flags = ["--map=patient_id=mrn", "--map=service_date=service_date"]
-    message = network.run_as("o0", "owner", "ingest", *flags, "export", check=False).stderr
-    assert "2026-02-30" in message, message
-    return patient not in message, message

@@ -2,8 +2,6 @@
 
 use std::path::Path;
 
-use vfq_core::schema::PATIENT_KEY_NAME;
-
 use super::{ColumnError, IngestError, ValueError};
 use crate::columns::is_similar_name;
 use crate::totals_labels::is_totals_phrase;
@@ -16,14 +14,12 @@ const PERIOD_WORDS: [&str; 10] =
     ["year", "quarter", "month", "week", "day", "date", "dt", "ds", "hour", "time"];
 
 /// Replaces each value of a component `NAME=VALUE` of `path` that may be a patient identifier. Any
-/// column can be mapped to the key, so that is every value with a digit, except that of a period.
+/// column can be mapped to the key, so that is every value except that of a period.
 pub(crate) fn redact_path(path: &str) -> String {
     let components = path.split('/').map(|component| {
         let Some((name, value)) = component.split_once('=') else { return component.to_owned() };
-        let is_period = PERIOD_WORDS.iter().any(|word| name.to_lowercase().ends_with(word));
-        if !is_similar_name(name, PATIENT_KEY_NAME)
-            && (is_period || !value.contains(char::is_numeric))
-        {
+        let last_word = name.rsplit(['_', '-', ' ']).next().unwrap_or(name);
+        if PERIOD_WORDS.iter().any(|word| last_word.eq_ignore_ascii_case(word)) {
             return component.to_owned();
         }
         let extension = Path::new(value).extension().and_then(|extension| extension.to_str());
