@@ -1,8 +1,9 @@
 //! Keeps the data directory within `limits.disk_bytes`.
 //!
 //! One eighth belongs to the query log, which limits itself. Loads and segments may fill
-//! six eighths. The last eighth is for the version journal and for confirmations, so that an owner which
-//! refuses new rows can still publish the rows that it has accepted.
+//! six eighths. Loads that append no row may also fill half of the last eighth, so that an owner which
+//! refuses new rows can still delete. The other half is for the version journal and for
+//! confirmations, so that it can publish each load that it has accepted.
 
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -25,15 +26,30 @@ pub fn limit_disk(disk: Arc<dyn Disk>, config: &OwnerConfig) -> Arc<dyn Disk> {
     }
 }
 
-/// Fails if the files, with `growth_bytes` more, use the journal's reserve.
+/// Fails if the files, with `growth_bytes` more, use the reserve for deletions and the journal.
 pub fn check_space_for_rows(config: &OwnerConfig, growth_bytes: u64) -> Result<(), OwnerError> {
+    check_space(config, growth_bytes, DiskBudget::get_data_bytes)
+}
+
+/// Fails if the files, with `growth_bytes` more, use the journal's half of the reserve.
+pub fn check_space_for_root(config: &OwnerConfig, growth_bytes: u64) -> Result<(), OwnerError> {
+    check_space(config, growth_bytes, |budget| {
+        budget.get_data_bytes() + compute_share(budget.disk_bytes) / 2
+    })
+}
+
+fn check_space(
+    config: &OwnerConfig,
+    growth_bytes: u64,
+    get_max_bytes: impl Fn(&DiskBudget) -> u64,
+) -> Result<(), OwnerError> {
     let Some(budget) = DiskBudget::new(config) else { return Ok(()) };
     Ok(budget
-        .check_growth(growth_bytes, budget.get_data_bytes())
+        .check_growth(growth_bytes, get_max_bytes(&budget))
         .map_err(FileError::with_path(&budget.directory))?)
 }
 
-/// Returns the query log's share of `disk_bytes`, which equals the journal's reserve.
+/// Returns the query log's share of `disk_bytes`, which equals the reserve.
 pub fn compute_share(disk_bytes: u64) -> u64 {
     disk_bytes / 8
 }

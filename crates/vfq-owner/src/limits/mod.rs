@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::analyst_rate::AnalystLimit;
 pub(crate) use self::bandwidth::UploadLimit;
-pub(crate) use self::disk::{check_space_for_rows, compute_share, limit_disk, measure_directory};
+pub(crate) use self::disk::{
+    check_space_for_root, check_space_for_rows, compute_share, limit_disk, measure_directory,
+};
 
 /// A lower `disk_bytes` would leave too little for the version journal.
 const MIN_DISK_BYTES: u64 = 1 << 20;

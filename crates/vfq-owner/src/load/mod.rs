@@ -27,7 +27,7 @@ pub(crate) use self::stream::LoadStream;
 use crate::context::{Context, Progress};
 use crate::coordinators::sleep_before_retry;
 use crate::error::OwnerError;
-use crate::limits::check_space_for_rows;
+use crate::limits::{check_space_for_root, check_space_for_rows};
 use crate::status::WaitReason;
 use crate::workers::Queue;
 
@@ -134,6 +134,11 @@ impl StoreHost for Host<'_> {
 
     fn check_space(&self) -> Result<(), StoreError> {
         check_space_for_rows(&self.context.config, 0)
+            .map_err(|error| StoreError::NoSpace(error.to_string()))
+    }
+
+    fn check_reserve(&self, growth_bytes: u64) -> Result<(), StoreError> {
+        check_space_for_root(&self.context.config, growth_bytes)
             .map_err(|error| StoreError::NoSpace(error.to_string()))
     }
 

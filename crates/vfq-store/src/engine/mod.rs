@@ -58,6 +58,11 @@ pub trait StoreHost: Sync {
     /// Fails if the rows that were just written exceed the limit on disk space.
     fn check_space(&self) -> Result<(), StoreError>;
 
+    /// Fails if `growth_bytes` more would leave no space to publish the load in progress.
+    fn check_reserve(&self, _growth_bytes: u64) -> Result<(), StoreError> {
+        Ok(())
+    }
+
     /// Returns the attribute of the patient key, if the network has one.
     fn get_patient_attribute(&self) -> Option<AttributeId> {
         None

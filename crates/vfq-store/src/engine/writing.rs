@@ -97,6 +97,10 @@ impl<'a, H: StoreHost> LoadWriter<'a, H> {
     }
 
     pub fn commit(self, mut header: LoadHeader) -> Result<LoadSummary, StoreError> {
+        // The record has the gaps between retracted rows, and each byte beyond a gap's first skips 128.
+        let retracted_count = self.retracted_rows.len() as u64;
+        let extra_bytes = (self.start.appended_count / 128).min(4 * retracted_count);
+        self.host.check_reserve(retracted_count + extra_bytes)?;
         self.host.access_store(|store| adopt_identity(store, self.end, &mut header))?;
         header.is_rowless = self.end.rowless_count > self.start.rowless_count;
         header.clock_ms = Some(self.host.get_clock_ms());

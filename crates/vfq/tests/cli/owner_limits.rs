@@ -35,3 +35,40 @@ fn cpu_and_bandwidth_limits_apply_to_the_running_owner() {
     cores.dedup();
     assert_eq!(cores.len(), 1);
 }
+
+/// Each deleted key leaves a tombstone, whether or not it was stored.
+#[test]
+fn deletions_at_the_disk_limit_leave_space_for_their_roots() {
+    let clinic = Clinic::start();
+    clinic.kill_process();
+    let path = clinic.0.get_path("clinic.toml");
+    let mut config: OwnerConfig = read_toml(path.as_ref()).unwrap();
+    config.limits.disk_bytes = Some(1 << 20);
+    write_toml(path.as_ref(), &config).unwrap();
+    clinic.0.run_cluster_command("start clinic").assert_success();
+    let ingest_keys = |mode: &str, keys: &mut dyn Iterator<Item = u32>| {
+        let rows = String::from_iter(keys.map(|key| format!("K{key},{}\n", key % 90)));
+        let flags = format!("--id-column id --mode {mode} --as-of 2026-01-01 --timeout 20");
+        clinic.ingest_text(&flags, &format!("id,age\n{rows}"))
+    };
+    ingest_keys("upsert", &mut (0..20_000)).assert_success();
+    let (mut deleted_count, mut first_key) = (0, 100_000);
+    for key_count in [8_000, 2_000, 500, 100, 20] {
+        loop {
+            // A retraction makes the root's record large.
+            let stored_key = (key_count <= 500 && deleted_count < 8).then_some(deleted_count);
+            let mut keys = (first_key..first_key + key_count).chain(stored_key);
+            let output = ingest_keys("delete", &mut keys);
+            if output.exit_code != Some(0) {
+                output.assert_failure(1, "limits.disk_bytes");
+                break;
+            }
+            first_key += key_count;
+            deleted_count += u32::from(stored_key.is_some());
+        }
+    }
+    assert!(deleted_count > 0);
+    clinic.run_command("announce body_mass --type integer --timeout 20").assert_success();
+    let sql = "SELECT COUNT(*), COUNT(body_mass) FROM records WHERE owner_id = 1";
+    assert_eq!(clinic.0.query_rows(sql), serde_json::json!([[20_000 - deleted_count, 0]]));
+}
