@@ -22,7 +22,7 @@ use crate::error::OwnerError;
 use crate::load::{commit_changes, fetch_current_version, wait_until_published};
 use crate::pins::{drop_pin, serve_pins};
 use crate::publisher::Publisher;
-use crate::query_log::sync_query_log;
+use crate::query_log::{retry_failed_writes, sync_query_log};
 use crate::rounds::preload_pair_keys;
 use crate::row_proofs::serve_row_proofs;
 use crate::scrub::scrub_periodically;
@@ -59,6 +59,7 @@ pub async fn start_owner(
     context.spawn_task(Publisher::run(context.clone()));
     context.spawn_task(serve_row_proofs(context.clone()));
     context.spawn_task(sync_query_log(context.clone()));
+    context.spawn_task(retry_failed_writes(context.clone()));
     context.spawn_task(scrub_periodically(context.clone()));
     context.spawn_task(serve_pins(context.clone()));
     context.spawn_task(erase_when_due(context.clone()));

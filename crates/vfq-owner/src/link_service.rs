@@ -40,6 +40,11 @@ pub struct RequestHandler {
 }
 
 impl RequestHandler {
+    /// Must precede the work for each request. See [`QueryBuffer::check_writable`].
+    pub fn check_query_log(&self) -> Result<(), MissingReason> {
+        self.query_buffer.as_ref().map_or(Ok(()), QueryBuffer::check_writable)
+    }
+
     /// Must precede each reply to a logged request. See [`QueryBuffer::wait_for_write`].
     pub async fn wait_for_query_log(&self) {
         if let Some(query_buffer) = &self.query_buffer {

@@ -1,6 +1,7 @@
 //! The requests that wait for the query log's writer, and the replies that wait for them.
 
 use std::collections::BTreeSet;
+use std::fmt::Display;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -19,7 +20,7 @@ use crate::clock::read_wall_clock_ms;
 use crate::context::Context;
 use crate::workers::Queue;
 
-/// While the disk is this far behind, requests are counted instead of logged.
+/// While the disk is this far behind, requests are declined, and counted instead of logged.
 const MAX_BUFFER_BYTES: usize = 16 << 20;
 /// A larger buffer of entries is not reused.
 const MAX_REUSED_BYTES: usize = 8 << 10;
@@ -28,6 +29,8 @@ const ENTRY_OVERHEAD_BYTES: usize = 20;
 /// A write is slow if it exceeds `query_log_timeout` divided by this. The threshold is lower than
 /// the timeout because the waits of a link's requests add up.
 const SLOW_WRITE_DIVISOR: u32 = 20;
+/// The time from a failed write to its repetition.
+const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Passes requests to a disk thread. The `record_*` methods do not wait for it.
 #[derive(Default)]
@@ -37,6 +40,8 @@ pub(crate) struct QueryBuffer {
     has_written: Notify,
     /// Signals that the files have changed since their last sync.
     needs_sync: Notify,
+    /// Signals that a write has failed.
+    needs_retry: Notify,
     /// Locked before `state`.
     writer: Mutex<LogWriter>,
 }
@@ -55,6 +60,15 @@ struct BufferState {
     is_flush_scheduled: bool,
     /// Whether the last write was slow, or a wait has timed out since.
     is_disk_slow: bool,
+    /// Whether the last write has failed. Only [`retry_failed_writes`] and a shutdown repeat it.
+    has_write_failed: bool,
+    has_sync_failed: bool,
+}
+
+impl BufferState {
+    fn has_ended_write(&self, pushed_count: u64) -> bool {
+        self.has_write_failed || self.written_count >= pushed_count
+    }
 }
 
 impl QueryBuffer {
@@ -71,8 +85,24 @@ impl QueryBuffer {
         if let Some(context) = context.upgrade() {
             let workers = context.workers.clone();
             workers.run_job(Queue::Disk, move || flush_buffer(&context)).await;
+            // A queued retry must not write once the directory is unlocked.
+            self.state.lock().has_write_failed = false;
             self.wake_waiters();
         }
+    }
+
+    /// Fails while the log cannot take a request, which the owner then must not answer.
+    pub fn check_writable(&self) -> Result<(), MissingReason> {
+        let state = self.state.lock();
+        if state.pending.entries.len() >= MAX_BUFFER_BYTES && !state.has_write_failed {
+            let context = state.context.upgrade();
+            drop(state);
+            let cause = format_args!("{MAX_BUFFER_BYTES} bytes of entries wait for the disk");
+            context.iter().for_each(|context| report_failure(context, cause));
+            return Err(MissingReason::Declined);
+        }
+        let has_failed = state.has_write_failed || state.has_sync_failed;
+        (!has_failed).then_some(()).ok_or(MissingReason::Declined)
     }
 
     /// Waits until the operating system has the requests so far, for at most `query_log_timeout`,
@@ -80,7 +110,7 @@ impl QueryBuffer {
     pub async fn wait_for_write(&self) {
         let (pushed_count, write_timeout) = {
             let state = self.state.lock();
-            if state.is_disk_slow || state.written_count == state.pushed_count {
+            if state.is_disk_slow || state.has_ended_write(state.pushed_count) {
                 return;
             }
             (state.pushed_count, state.write_timeout)
@@ -88,7 +118,7 @@ impl QueryBuffer {
         let write = async {
             loop {
                 let notification = self.has_written.notified();
-                if self.state.lock().written_count >= pushed_count {
+                if self.state.lock().has_ended_write(pushed_count) {
                     return;
                 }
                 notification.await;
@@ -150,34 +180,55 @@ impl QueryBuffer {
         pending.attributes.extend(attributes);
         pending.entries.reserve(expected_bytes);
         for (request, outcome) in entries {
-            if pending.entries.len() < MAX_BUFFER_BYTES {
+            // Answered requests exceed the limit only by those that were in progress.
+            let is_answered = matches!(
+                outcome,
+                LoggedOutcome::RowScan(None) | LoggedOutcome::CompressedRowScan(None)
+            );
+            if is_answered || pending.entries.len() < MAX_BUFFER_BYTES {
                 append_item(&mut pending.entries, &LogEntry { time_ms, request, outcome });
             } else {
                 pending.dropped_count += 1;
             }
         }
         state.pushed_count += 1;
-        if !std::mem::replace(&mut state.is_flush_scheduled, true) {
+        if !state.has_write_failed && !std::mem::replace(&mut state.is_flush_scheduled, true) {
             drop(state);
             context.workers.log_queue.push_owner(&context);
         }
     }
 }
 
-/// Syncs the query log within `query_log_sync_interval` of each write. No reply
-/// waits for that, since a slow disk would exclude the owner from answers.
+/// Syncs the query log within `query_log_sync_interval` of each write, and repeats a failed
+/// sync at that interval. No reply waits for that, since a slow disk would exclude the owner.
 pub async fn sync_query_log(context: Arc<Context>) {
     let Some(buffer) = &context.handler.query_buffer else { return };
     loop {
         buffer.needs_sync.notified().await;
         // The jitter keeps the owners of one disk from syncing together.
         sleep(context.options.query_log_sync_interval.mul_f64(rand::random_range(0.5..1.0))).await;
-        if let Ok(Err(error)) =
-            context.run_job(Queue::Disk, |context| Ok(sync_files(context))).await
-        {
-            context.report_error(format_args!("cannot sync the query log: {error}"));
+        let sync = context.run_job(Queue::Disk, |context| Ok(sync_files(context)));
+        let Ok(result) = sync.await else { continue };
+        buffer.state.lock().has_sync_failed = result.is_err();
+        if let Err(error) = result {
+            report_failure(&context, error);
+            buffer.needs_sync.notify_one();
         }
     }
+}
+
+/// Repeats each failed write of the query log after [`RETRY_DELAY`].
+pub async fn retry_failed_writes(context: Arc<Context>) {
+    let Some(buffer) = &context.handler.query_buffer else { return };
+    loop {
+        buffer.needs_retry.notified().await;
+        sleep(RETRY_DELAY).await;
+        context.workers.log_queue.push_owner(&context);
+    }
+}
+
+fn report_failure(context: &Context, cause: impl Display) {
+    context.report_error(format_args!("declined queries while they could not be logged: {cause}"));
 }
 
 /// Writes the pending entries of the query buffer of `context`, and returns whether more have
@@ -186,21 +237,27 @@ pub(super) fn flush_buffer(context: &Context) -> bool {
     let Some(buffer) = &context.handler.query_buffer else { return false };
     let mut writer = buffer.writer.lock();
     let mut state = buffer.state.lock();
-    if state.written_count < state.pushed_count {
+    if state.has_write_failed || state.written_count < state.pushed_count {
         let (mut pending, pushed_count) = (std::mem::take(&mut state.pending), state.pushed_count);
         drop(state);
         let start_time = Instant::now();
-        writer.write_entries(context, &pending);
+        let result = writer.write_entries(context, &mut pending);
         let write_time = start_time.elapsed();
+        let has_write_failed = result.map_err(|error| report_failure(context, error)).is_err();
         state = buffer.state.lock();
         state.is_disk_slow = write_time > state.write_timeout / SLOW_WRITE_DIVISOR;
-        state.written_count = pushed_count;
+        (state.written_count, state.has_write_failed) = (pushed_count, has_write_failed);
+        if has_write_failed {
+            buffer.needs_retry.notify_one();
+        }
         // Freeing another thread's allocation for each lane would slow that thread's allocator.
-        if state.pending.entries.is_empty() && pending.entries.capacity() <= MAX_REUSED_BYTES {
-            pending.entries.clear();
-            state.pending.entries = pending.entries;
+        if has_write_failed
+            || state.pending.entries.is_empty() && pending.entries.capacity() <= MAX_REUSED_BYTES
+        {
+            pending.append_entries(std::mem::take(&mut state.pending));
+            state.pending = pending;
         }
     }
-    state.is_flush_scheduled = state.written_count < state.pushed_count;
+    state.is_flush_scheduled = !state.has_write_failed && state.written_count < state.pushed_count;
     state.is_flush_scheduled
 }

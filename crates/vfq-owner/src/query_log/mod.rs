@@ -3,7 +3,8 @@
 //! Each request is written to the file `queries` before its reply is sent, unless the disk is slow:
 //! clients would exclude an owner that waited for it. That file replaces `queries.old` when it
 //! reaches half of the size limit. Records survive a crash of the owner at once, and one of the
-//! operating system after the next periodic sync.
+//! operating system after the next periodic sync. While a write or a sync fails, the owner declines
+//! requests, and keeps the unwritten entries.
 
 mod buffer;
 mod definition;
@@ -28,7 +29,7 @@ use vfq_files::record_log::scan_records;
 use vfq_protocol::proofs::{MissingReason, decode_items};
 use vfq_protocol::rounds::expand_scan;
 
-pub(crate) use self::buffer::{QueryBuffer, sync_query_log};
+pub(crate) use self::buffer::{QueryBuffer, retry_failed_writes, sync_query_log};
 pub use self::names::fetch_member_names;
 pub(crate) use self::queue::WriteQueue;
 

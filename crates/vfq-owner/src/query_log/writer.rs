@@ -1,6 +1,6 @@
 //! Appends records to the query log, and rotates its files.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::io::{self, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 
@@ -21,46 +21,55 @@ pub struct PendingEntries {
     pub dropped_count: u64,
 }
 
+impl PendingEntries {
+    /// Adds the `later` entries.
+    pub fn append_entries(&mut self, later: Self) {
+        self.attributes.extend(later.attributes);
+        self.entries.extend(later.entries);
+        self.dropped_count += later.dropped_count;
+    }
+}
+
 #[derive(Default)]
 pub struct LogWriter {
     /// The attributes that this process has defined in the current file.
     defined_attributes: BTreeSet<AttributeId>,
-    /// The attributes that the entries in progress read.
-    used_attributes: BTreeSet<AttributeId>,
-    dropped_count: u64,
 }
 
 impl LogWriter {
-    /// A failure must not stop the owner from answering, so it is reported and counted.
-    pub fn write_entries(&mut self, context: &Context, pending: &PendingEntries) {
-        let PendingEntries { attributes, entries, dropped_count } = pending;
-        self.dropped_count += dropped_count;
-        self.used_attributes.clone_from(attributes);
+    /// Writes `pending`, and leaves in it only what a failure has kept from the log.
+    pub fn write_entries(
+        &mut self,
+        context: &Context,
+        pending: &mut PendingEntries,
+    ) -> Result<(), FileError> {
         let max_file_bytes = context.config.limits.get_query_log_bytes() / 2;
-        let mut parts = VecDeque::from_iter(split_entries(entries, max_file_bytes as usize / 4));
-        while let Some(entries) = parts.pop_front() {
-            let Err(error) = self.append_record(context, entries, max_file_bytes) else {
-                self.dropped_count = 0;
-                continue;
-            };
-            self.defined_attributes.clear();
-            match (error, decode_entries(entries).count()) {
-                // The entries do not fit one file together.
-                (FileError::Invalid { .. }, 2..) => {
-                    parts = split_entries(entries, 1).chain(parts).collect()
-                }
-                (error, entry_count) => {
-                    context.report_error(format_args!("cannot log queries: {error}"));
-                    self.dropped_count += entry_count as u64;
-                }
+        let PendingEntries { attributes, entries, dropped_count } = pending;
+        let mut written_bytes = 0;
+        let result = loop {
+            let part = take_entries(&entries[written_bytes..], max_file_bytes as usize / 4);
+            let record =
+                LogRecord { new_views: Vec::new(), entries: part, dropped_count: *dropped_count };
+            if let Err(error) = self.append_record(context, &record, attributes, max_file_bytes) {
+                self.defined_attributes.clear();
+                break Err(error);
             }
-        }
+            (written_bytes, *dropped_count) = (written_bytes + part.len(), 0);
+            if written_bytes == entries.len() {
+                attributes.clear();
+                break Ok(());
+            }
+        };
+        entries.drain(..written_bytes);
+        result
     }
 
+    /// A `record` above `max_file_bytes` gets a file of its own, since its request may be answered.
     fn append_record(
         &mut self,
         context: &Context,
-        entries: &[u8],
+        record: &LogRecord,
+        attributes: &BTreeSet<AttributeId>,
         max_file_bytes: u64,
     ) -> Result<(), FileError> {
         let path = context.config.data_directory.join(FILE_NAME);
@@ -68,39 +77,39 @@ impl LogWriter {
         let open_file = || open_private_file(&path).map_err(FileError::with_path(&path));
         let mut file = open_file()?;
         let mut length = file.seek(SeekFrom::End(0)).map_err(FileError::with_path(&path))?;
-        let mut record = self.encode_record(context, entries);
-        if length + record.len() as u64 > max_file_bytes {
+        let mut bytes = self.encode_record(context, record, attributes);
+        if length > 0 && length + bytes.len() as u64 > max_file_bytes {
             self.defined_attributes.clear();
-            record = self.encode_record(context, entries);
-            if record.len() as u64 > max_file_bytes {
-                let reason =
-                    format!("a record of {} bytes exceeds half of the limit", record.len());
-                return Err(FileError::invalid(&path, reason));
-            }
+            bytes = self.encode_record(context, record, attributes);
             let previous_path = path.with_file_name(PREVIOUS_FILE_NAME);
             // ext4 starts to write a file to the disk when it replaces another.
             LocalDisk.remove(&previous_path).ok();
             LocalDisk.rename(&path, &previous_path).map_err(FileError::with_path(&path))?;
             (file, length) = (open_file()?, 0);
         }
-        let (header, payload) = record.split_at_mut(HEADER_BYTES);
+        let (header, payload) = bytes.split_at_mut(HEADER_BYTES);
         header.copy_from_slice(&Framing::default().build_header(length, payload));
-        file.write_all_at(&record, length).map_err(FileError::with_path(&path))
+        // Each retry on a full disk would otherwise leave a further partial record.
+        (file.write_all_at(&bytes, length).inspect_err(|_| drop(file.set_len(length))))
+            .map_err(FileError::with_path(&path))
     }
 
-    /// Returns the record, with zeros for its header.
-    fn encode_record(&mut self, context: &Context, entries: &[u8]) -> Vec<u8> {
-        let record =
-            LogRecord { new_views: Vec::new(), entries, dropped_count: self.dropped_count };
-        let mut bytes = Vec::with_capacity(HEADER_BYTES + count_encoded_bytes(&record));
+    /// Returns `record`, with zeros for its header. Its entries read the announced `attributes`.
+    fn encode_record(
+        &mut self,
+        context: &Context,
+        record: &LogRecord,
+        attributes: &BTreeSet<AttributeId>,
+    ) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(HEADER_BYTES + count_encoded_bytes(record));
         bytes.resize(HEADER_BYTES, 0);
-        bytes = encode_into(bytes, &record);
-        if self.used_attributes.is_subset(&self.defined_attributes) {
+        bytes = encode_into(bytes, record);
+        if attributes.is_subset(&self.defined_attributes) {
             return bytes;
         }
         let state = context.coordinators.watch_state().borrow().clone();
         let schema = state.as_ref().map_or(&[][..], |state| state.catalog().attributes());
-        let new_ids = self.used_attributes.difference(&self.defined_attributes);
+        let new_ids = attributes.difference(&self.defined_attributes);
         let new_attributes: NewAttributes =
             new_ids.filter_map(|&id| Some((id, schema.get(id.index())?.clone()))).collect();
         self.defined_attributes.extend(new_attributes.iter().map(|(id, _)| id));
@@ -108,16 +117,20 @@ impl LogWriter {
     }
 }
 
-/// Splits `entries` after each entry that brings a part to `part_bytes`.
-fn split_entries(mut entries: &[u8], part_bytes: usize) -> impl Iterator<Item = &[u8]> {
-    std::iter::from_fn(move || {
-        let mut ends = decode_entries(entries).scan(0, |end, entry| {
-            *end += count_encoded_bytes(&entry);
-            Some(*end)
-        });
-        let end = (entries.len() > part_bytes).then(|| ends.find(|&end| end >= part_bytes));
-        entries.split_off(..end.flatten().unwrap_or(entries.len())).filter(|part| !part.is_empty())
-    })
+/// Returns the most of the first `entries` that fit `max_bytes`, and at least one.
+fn take_entries(entries: &[u8], max_bytes: usize) -> &[u8] {
+    if entries.len() <= max_bytes {
+        return entries;
+    }
+    let mut end = 0;
+    for entry in decode_entries(entries) {
+        let next_end = end + count_encoded_bytes(&entry);
+        if end > 0 && next_end > max_bytes {
+            return &entries[..end];
+        }
+        end = next_end;
+    }
+    entries
 }
 
 /// Makes the written records of `context` durable.

@@ -37,6 +37,7 @@ pub(crate) fn answer_lane(
     let query_buffer = service.handler.query_buffer.as_ref();
     let state = service.state.borrow().clone().ok_or(MissingReason::UnknownVersion);
     let state = service.authorize_coordinator(*coordinator_key).and(state);
+    let state = state.and_then(|state| service.handler.check_query_log().map(|()| state));
     let served = service.handler.served.read();
     let version = match task.pin {
         Some(pin) => service.handler.pins.require_version(pin, request.version, &served),

@@ -142,6 +142,7 @@ impl RowProofService {
         limits.lease.wait_for_validity().await;
         let state = context.coordinators.wait_for_state(|_| true).await;
         limits.authorize_coordinator(coordinator_key)?;
+        context.handler.check_query_log()?;
         if context.handler.served.read().has_lost_rows {
             return Err(MissingReason::DataLost.into());
         }

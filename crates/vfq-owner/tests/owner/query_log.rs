@@ -1,11 +1,13 @@
 //! The query log.
 
+use std::fs::File;
+use std::path::Path;
 use std::pin::pin;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
 use tokio::time::timeout;
-use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, SEX};
+use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, DISPENSE_AMOUNT, SEX};
 use vfq_core::encoding::encode;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
@@ -14,6 +16,7 @@ use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
 use vfq_owner::{LoggedQuery, OwnerOptions, read_query_log};
 use vfq_protocol::proofs::MissingReason;
+use vfq_protocol::row_proofs::TaskReport;
 
 use crate::coordinator::ANALYST;
 use crate::harness::*;
@@ -134,8 +137,8 @@ async fn query_is_logged_before_it_is_answered_and_the_wait_blocks_no_runtime_th
         let (timer_sender, timer_receiver) = std::sync::mpsc::channel();
         let reader = std::thread::spawn(move || {
             let has_timer_run = timer_receiver.recv_timeout(Duration::from_secs(60)).is_ok();
-            std::fs::read(log_path).unwrap();
-            has_timer_run
+            std::fs::read(&log_path).unwrap();
+            (has_timer_run, remove_fifo(&log_path))
         });
         let mut request = pin!(send_request());
         let mut is_answered = false;
@@ -148,7 +151,9 @@ async fn query_is_logged_before_it_is_answered_and_the_wait_blocks_no_runtime_th
         if !is_answered {
             await_with_timeout(request).await;
         }
-        assert!(reader.join().unwrap(), "the wait for the query log blocked the runtime");
+        let (has_timer_run, _fifo) = reader.join().unwrap();
+        owner.shutdown().await;
+        assert!(has_timer_run, "the wait for the query log blocked the runtime");
         assert!(!is_answered, "the reply preceded its entry");
     }
 }
@@ -160,6 +165,27 @@ async fn reply_waits_40_ms_for_the_query_log_by_default() {
     assert!(measure_blocked_reply_time(&network).await >= Duration::from_millis(40));
 }
 
+/// Also ends a write that is waiting for a reader of the FIFO at `path`.
+fn remove_fifo(path: &Path) -> File {
+    let fifo = File::options().read(true).write(true).open(path).unwrap();
+    std::fs::remove_file(path).unwrap();
+    fifo
+}
+
+/// Returns the number of requests until one is not declined.
+async fn wait_until_answered(network: &Network) -> usize {
+    await_with_timeout(async {
+        let mut request_count = 1;
+        while let Err(reason) = network.request_cells(network.get_root().version).await {
+            assert_eq!(reason, MissingReason::Declined);
+            request_count += 1;
+            sleep_between_polls().await;
+        }
+        request_count
+    })
+    .await
+}
+
 /// Like [`measure_reply_time`], while a FIFO in place of the query log blocks the entry's write.
 async fn measure_blocked_reply_time(network: &Network) -> Duration {
     let [log_path, fifo_path] = ["queries", "fifo"].map(|file_name| network.get_path(file_name));
@@ -168,7 +194,10 @@ async fn measure_blocked_reply_time(network: &Network) -> Duration {
     let reply_time = measure_reply_time(network).await;
     // This waits until the owner has opened and closed the FIFO.
     std::fs::read(&log_path).unwrap();
-    std::fs::remove_file(log_path).unwrap();
+    let _fifo = remove_fifo(&log_path);
+    // The owner repeats the write that the FIFO has failed.
+    wait_until(|| read_file_length(&log_path) > 0).await;
+    wait_until_answered(network).await;
     reply_time
 }
 
@@ -217,12 +246,70 @@ async fn answers_while_a_write_to_the_query_log_blocks() {
     let (is_answered, _fifo) = reader.join().unwrap();
     assert!(is_answered, "the replies waited for the blocked write");
 
+    let request_count = 20 + wait_until_answered(&network).await;
+    owner.shutdown().await;
+    assert_eq!(list_queries(&network).len(), request_count);
+}
+
+#[tokio::test]
+async fn owner_declines_requests_while_its_query_log_cannot_be_written() {
+    let network = Network::start();
+    let owner = network.start_owner_with(build_options_without_log_timeout()).await;
+    await_with_timeout(owner.wait_until_ready()).await.unwrap();
+    load_batch(&owner, &generate_batch(100)).await.unwrap();
+    let (log_path, version) = (network.get_path("queries"), network.get_root().version);
+    std::fs::create_dir(&log_path).unwrap();
+    // Only its write reveals the failure.
     network.request_cells(version).await.unwrap();
+    assert_eq!(network.request_cells(version).await, Err(MissingReason::Declined));
+    let proof = network.request_row_proof(ANALYST, version, &[group_by(&[SEX])]).await;
+    assert_eq!(proof.err(), Some(TaskReport::Missing(MissingReason::Declined)));
+
+    std::fs::remove_dir(&log_path).unwrap();
+    let declined_count = 1 + wait_until_answered(&network).await;
+    owner.shutdown().await;
+    let refusals = Vec::from_iter(list_queries(&network).iter().map(|query| query.refusal));
+    let declined = vec![Some(MissingReason::Declined); declined_count];
+    assert_eq!(refusals, [&[None], &declined[..], &[None]].concat());
+}
+
+/// Returns a scan whose encoding has at least `size_bytes`.
+fn encode_large_scan(size_bytes: i64) -> Vec<u8> {
+    let amounts = (0..size_bytes / 4).map(|index| Value::from(1_000 * index));
+    encode(&RowScan { filter: Predicate::In(DISPENSE_AMOUNT, amounts.collect()), ..group_by(&[]) })
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn owner_declines_requests_while_too_many_entries_wait_for_the_disk() {
+    let network = Network::start();
+    let owner = network.start_loaded_owner(&generate_batches::<1>()).await;
+    let (log_path, version) = (network.get_path("queries"), network.get_root().version);
+    assert!(Command::new("mkfifo").arg(&log_path).status().unwrap().success());
+    let (scan, mut answered_count) = (encode_large_scan(40_000), 0);
+    while answered_count < 2_000 && network.request_result(version, &scan).await.is_ok() {
+        answered_count += 1;
+    }
+    let result = network.request_cells(version).await;
+    let _fifo = remove_fifo(&log_path);
+    assert_eq!(result, Err(MissingReason::Declined));
+    wait_until_answered(&network).await;
     owner.shutdown().await;
     let mut logged_count = 0;
-    let dropped_count = read_query_log(&network.config.data_directory, |_| {
-        logged_count += 1;
+    let dropped_count = read_query_log(&network.config.data_directory, |query| {
+        logged_count += usize::from(query.refusal.is_none());
         Ok(())
     });
-    assert_eq!(dropped_count.unwrap() + logged_count, 21);
+    assert!(answered_count > 100 && dropped_count.unwrap() >= 2, "{answered_count} answers");
+    assert_eq!(logged_count, answered_count + 1);
+}
+
+#[tokio::test]
+async fn scan_that_exceeds_the_size_of_the_query_log_is_logged() {
+    let mut network = Network::start();
+    network.config.limits.query_log_bytes = 2_000;
+    let owner = network.start_loaded_owner(&generate_batches::<1>()).await;
+    let scan = encode_large_scan(4_000);
+    network.request_result(network.get_root().version, &scan).await.unwrap();
+    owner.shutdown().await;
+    assert_eq!(encode(&list_queries(&network)[0].row_scan.as_ref().unwrap().0), scan);
 }
