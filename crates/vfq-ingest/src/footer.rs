@@ -35,6 +35,8 @@ pub(crate) struct ShapeChecker {
     field_kinds: Option<[u64; 3]>,
     /// The number of rows without any of `dimensions`.
     sparse_row_count: u64,
+    /// The first row with the tag of a trailer. If it is not the last, records have that tag too.
+    first_tagged_position: Option<Position>,
 }
 
 impl ShapeChecker {
@@ -55,11 +57,14 @@ impl ShapeChecker {
             headings: Vec::new(),
             field_kinds: None,
             sparse_row_count: 0,
+            first_tagged_position: None,
         }
     }
 
     /// Adds the rows of `chunk`. With `are_records`, the user has declared that of all rows.
     pub fn add_chunk(&mut self, chunk: &FieldChunk, are_records: bool) -> Result<(), IngestError> {
+        self.first_tagged_position =
+            self.first_tagged_position.or(chunk.tagged_positions.first().copied());
         let mut header_indexes = chunk.header_indexes.iter().peekable();
         for index in 0..=chunk.shapes.len() {
             while header_indexes.next_if_eq(&&index).is_some() {
@@ -168,7 +173,9 @@ impl ShapeChecker {
 
     /// Returns the position from which the rows so far may be a footer.
     pub fn get_footer_position(&self) -> Option<Position> {
-        self.footer.filter(|_| !self.accepts_last_rows).map(|(position, _)| position)
+        let [first, last] = [self.first_row, self.last_row].map(|row| Some(row?.0));
+        let trailer = self.first_tagged_position.filter(|&it| Some(it) == last && last != first);
+        self.footer.map(|(position, _)| position).or(trailer).filter(|_| !self.accepts_last_rows)
     }
 
     /// Checks the first and the last rows of the complete file.

@@ -103,8 +103,8 @@ pub enum IngestError {
     AmbiguousLastRow { position: Position, column: String, value: String, reason: &'static str },
     #[error(
         "{position}: the rows from here on may be a footer, since they lack values that every row \
-         above has; pass --footer-pattern REGEX or --footer-lines COUNT to omit them, or \
-         --footer-lines 0 if they are records"
+         above has, or start like a trailer; pass --footer-pattern REGEX or --footer-lines COUNT to \
+         omit them, or --footer-lines 0 if they are records"
     )]
     PossibleFooter { position: Position },
     #[error(

@@ -98,6 +98,8 @@ pub(crate) struct FieldChunk {
     /// For each repeated header, the number of `shapes` that precede it.
     pub header_indexes: Vec<usize>,
     pub labeled_rows: Vec<LabeledRow>,
+    /// The records whose first field is unmapped and has the tag of a trailer.
+    pub tagged_positions: Vec<Position>,
     pub notices: Notices,
     pub samples: ColumnSamples,
     /// The malformed row that follows the records, if any.

@@ -21,7 +21,7 @@ use crate::options::{IngestOptions, TotalsRows};
 use crate::record_key::KeyReader;
 use crate::row_shape::RowShape;
 use crate::totals::find_label;
-use crate::totals_labels::{FieldRole, LabeledRow};
+use crate::totals_labels::{FieldRole, LabeledRow, has_trailer_tag};
 
 const BLOCK_SIZE_BYTES: usize = 64 << 10;
 /// The number of blocks that are parsed in parallel.
@@ -301,6 +301,12 @@ impl ChunkBuilder {
             if !kind.is_record() {
                 return self.skip_rows(Notice::TotalsRow, 1);
             }
+        }
+        if roles.first() == Some(&FieldRole::Unmapped)
+            && has_trailer_tag(get_text(&spans[0]))
+            && !layout.keys.has_legacy_rules
+        {
+            self.chunk.tagged_positions.push(position);
         }
         self.chunk.positions.push(position);
         self.chunk.push_key(position, &key, &layout.keys);
