@@ -13,6 +13,6 @@
 - **Rejected:** Refusing zeros in the stored bytes, as for CSV. A column of zero amounts has them, and so can compressed data.
 - **Test:** `tests/ingest/damaged_parquet.rs`.
 - **Cost:** None that was observed.
-- **Limit:** `zeroed_sector_among_values_that_include_zero_is_read_without_a_checksum`. No reader can fix it: the damaged file has the bytes
+- **Limit:** `known_issue_damaged_parquet_without_checksums_is_refused`. No reader can fix it: the damaged file has the bytes
   that its writer would produce for a column with those zeros. Unmapped columns, other writers' indexes, other encodings and plain decimals
   that are stored as bytes are not checked either.

@@ -67,6 +67,8 @@ fn loads_long_runs_of_zero() {
 
 /// A writer produces the same bytes for a column with those zeros, so only a checksum shows the damage.
 #[test]
-fn zeroed_sector_among_values_that_include_zero_is_read_without_a_checksum() {
-    assert!(!list_misread_offsets(&encode_amounts(0..1_000, false)).is_empty());
+#[should_panic(expected = "known issue: damage changes values")]
+fn known_issue_damaged_parquet_without_checksums_is_refused() {
+    let offsets = list_misread_offsets(&encode_amounts(0..1_000, false));
+    assert!(offsets.is_empty(), "known issue: damage changes values");
 }

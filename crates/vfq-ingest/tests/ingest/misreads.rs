@@ -288,9 +288,16 @@ fn refuses_a_column_of_icd9_codes_with_letters() {
 
 /// `E88.89` is also a code of ICD-10-CM, so only another column can tell the system.
 #[test]
-fn icd9_code_that_icd10_also_has_is_omitted_only_by_its_type() {
+fn icd9_code_that_icd10_also_has_is_omitted_by_its_type() {
     let input = "code_type,diagnosis_code\n10,E119\n9,E8889\n";
-    assert_eq!(load_values(input, "").unwrap(), ["E11.9", "E88.89"]);
     let batches = read_batches(input, "--delete-if code_type=9").unwrap();
     assert_eq!((batches[0].rows.row_count, &batches[1].is_deleted[..]), (1, &[true][..]));
+}
+
+/// The second code is ICD-9's for a fall. The same bytes are a correct export of ICD-10-CM.
+#[test]
+#[should_panic(expected = "known issue: a fall is stored as a metabolic disorder")]
+fn known_issue_icd9_code_is_not_stored_as_icd10() {
+    let rows = load_values("diagnosis_code\nE119\nE8889\n", "").unwrap_or_default();
+    assert!(rows != ["E11.9", "E88.89"], "known issue: a fall is stored as a metabolic disorder");
 }

@@ -1,6 +1,7 @@
 //! Compaction and erasure, by a registry clock that the tests advance.
 
 use std::fs;
+use std::io::Read;
 use std::time::Duration;
 
 use vfq_core::base_schema::{DIAGNOSIS_CODE, SEX, build_base_schema};
@@ -118,6 +119,25 @@ async fn retracted_value_leaves_the_disk_after_32_days() {
     wait_until(|| owner.get_status().version > version).await;
     network.assert_live_rows(&model).await;
     assert_eq!(network.search_files(), [""; 0]);
+}
+
+/// An open descriptor reads the blocks that the erasure has unlinked.
+#[tokio::test]
+#[should_panic(expected = "known issue: the old blocks hold the value")]
+async fn known_issue_erasure_overwrites_the_old_file() {
+    let network = Network::start();
+    let (owner, mut model) = (network.start_loaded_owner(&[]).await, Model::default());
+    model.load(&owner, generate_rare_row(), []).await.unwrap();
+    model.retract(&owner, [RARE_ROW]).await.unwrap();
+    let (mut old_file, mut bytes) = (fs::File::open(network.get_path("rows")).unwrap(), Vec::new());
+    network.pass_time(&owner, 30 * DAY).await;
+    network.wait_for_recorded_compaction().await;
+    network.pass_time(&owner, 3 * DAY).await;
+    wait_until(|| network.search_files().is_empty()).await;
+    owner.shutdown().await;
+    old_file.read_to_end(&mut bytes).unwrap();
+    let has_code = bytes.windows(RARE_CODE.len()).any(|text| text == RARE_CODE.as_bytes());
+    assert!(!has_code, "known issue: the old blocks hold the value");
 }
 
 #[tokio::test]

@@ -220,9 +220,9 @@ fn rejects_a_root_that_states_no_pages_or_a_genesis_with_views() {
     assert!(matches!(Replica::from_genesis(&genesis), Err(Rejection::Malformed(_))));
 }
 
-/// The row log of format version 1 is salted with the owner's secret, so no node can compare them.
-#[test]
-fn only_the_first_row_commitment_is_not_bound_to_earlier_rows() {
+/// Returns a registry that is upgraded from format version 1, and the owner's first root with a
+/// row commitment. That commitment is arbitrary.
+fn sign_first_row_commitment() -> (TestRegistry, Write) {
     let mut registry = TestRegistry::with_format_version(1, FormatVersion::V1);
     registry.publish_root(OWNER, 5).unwrap();
     registry.submit(&registry.sign_action("steward", Action::Upgrade(FormatVersion::V4))).unwrap();
@@ -230,6 +230,20 @@ fn only_the_first_row_commitment_is_not_bound_to_earlier_rows() {
         vfq_core::root::RowCommitment { hash: Hash([1; 32]), segment_row_counts: [5].into() };
     let key = derive_key("owner", 0);
     let first = registry.sign_root(5, &key, |root| root.row_commitment = Some(commitment));
+    (registry, first)
+}
+
+/// The row log of format version 1 is salted with the owner's secret, so no node can compare them.
+#[test]
+#[should_panic(expected = "known issue: the rows were replaced")]
+fn known_issue_first_row_commitment_is_bound_to_earlier_rows() {
+    let (mut registry, first) = sign_first_row_commitment();
+    assert!(registry.submit(&first).is_err(), "known issue: the rows were replaced");
+}
+
+#[test]
+fn second_row_commitment_is_bound_to_the_first() {
+    let ((mut registry, first), key) = (sign_first_row_commitment(), derive_key("owner", 0));
     registry.submit(&first).unwrap();
     let Write::UpdateRoot(mut second) = registry.sign_root(5, &key, |_| {}) else { unreachable!() };
     second.row_transition.base = None;

@@ -199,3 +199,34 @@ fn corrected_rows_do_not_hide_a_repeat_of_rows_that_are_not_unique() {
         assert_eq!(plan.violations, [Violation::EqualRows { equal_count, added_count: 1_001 }]);
     }
 }
+
+/// The same input is a correct export after 40 records were deleted.
+#[test]
+#[should_panic(expected = "known issue: a truncated export is accepted")]
+fn known_issue_slightly_truncated_export_is_refused() {
+    let batch = build_keyed(&build_rows(0..960, 40), 0);
+    let plan = plan_batch(&create_site(1_000), &declare(Replace, true, 2), batch);
+    assert!(!plan.violations.is_empty(), "known issue: a truncated export is accepted");
+}
+
+/// The same input is a correct file of 200 new records.
+#[test]
+#[should_panic(expected = "known issue: records count twice")]
+fn known_issue_changed_records_with_regenerated_keys_are_refused() {
+    let batch = build_keyed(&[build_rows(0..40, 40), build_rows(40..200, 41)].concat(), 1_000);
+    let plan = plan_batch(&create_site(200), &declare(Upsert, true, 2), batch);
+    assert!(!plan.violations.is_empty(), "known issue: records count twice");
+}
+
+/// Rows of earlier releases have no key either. The same input is correct if the record is new.
+#[test]
+#[should_panic(expected = "known issue: a moved record counts twice")]
+fn known_issue_record_that_moves_into_the_range_of_a_replace_counts_once() {
+    let (mut site, mut rows) = (Site::new(), build_rows(0..10, 40));
+    site.store_batch(&declare(Append, false, 1), &build_keyless(&rows));
+    rows[4].insert(SERVICE_DATE, (FIRST_DATE + 5).into());
+    let range = DateRange { from: Some(FIRST_DATE + 5), to: None };
+    let replace = Declaration { range, ..declare(Replace, true, 2) };
+    site.load(&replace, &build_keyed(&rows[4..], 0)).unwrap();
+    assert!(site.list_rows().len() == 10, "known issue: a moved record counts twice");
+}

@@ -66,6 +66,28 @@ fn keyed_append_after_lost_keys_is_refused_until_a_replace() {
     assert!(ingest_claims(&clinic, 0..120).ends_with("with 120 rows\n"));
 }
 
+/// Most of a keyed load is its keys. If only they are damaged, a reset keeps the rows.
+#[test]
+fn cumulative_export_skips_no_record_after_a_reset_with_damaged_keys() {
+    let clinic = Clinic::start();
+    let path = clinic.0.get_path("data/clinic/rows");
+    ingest_claims(&clinic, 0..1_000);
+    let offset = fs::read(&path).unwrap().len() / 2;
+    ingest_claims(&clinic, 0..1_100);
+    clinic.kill_process();
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[offset] ^= 1;
+    fs::write(&path, bytes).unwrap();
+    reset_owner(&clinic);
+    assert!(ingest_claims(&clinic, 0..1_100).ends_with("with 1100 rows\n"));
+    let export = format_claims(0..1_200);
+    clinic.ingest_text("--id-column claim_id", &export).assert_failure(2, "--mode replace");
+    let flags = "--id-column claim_id --mode replace --as-of 2026-01-01";
+    clinic.ingest_text(flags, &export).assert_success();
+    clinic.start_process();
+    assert_eq!(count_rows(&clinic), 1_200);
+}
+
 #[test]
 fn only_the_original_version_of_a_grown_file_restores_its_rows() {
     let clinic = Clinic::start();
