@@ -117,7 +117,8 @@ fn is_authentic(state: &Replica, request: &Signed<OwnerRequest>, relay_key: &Pub
 /// Iterates over the keys of the coordinators of `owner`.
 pub fn list_relay_keys(state: &Replica, owner: OwnerId) -> impl Iterator<Item = PublicKey> {
     let keys = Vec::from_iter(state.catalog().coordinators().map(|it| it.public_key));
-    select_coordinators(owner, &keys).into_iter().flatten().map(move |index| keys[index])
+    let route = select_coordinators(owner, &keys, state.catalog().get_coordinators_per_owner());
+    route.into_iter().flatten().map(move |index| keys[index])
 }
 
 fn answer_owner(

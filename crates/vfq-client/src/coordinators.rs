@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use vfq_core::assignment::select_coordinators;
+use vfq_core::assignment::{MAX_COORDINATORS_PER_OWNER, select_coordinators};
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::{PublicKey, SecretKey};
 use vfq_core::state::RegistryState;
@@ -14,8 +14,8 @@ use vfq_net::{Endpoint, Link, LinkOptions};
 /// How long a coordinator that sent nothing for a query is asked second.
 const DEMOTION_PERIOD: Duration = Duration::from_secs(5);
 
-/// An owner's coordinators as indexes, the primary first. Equal if there is only one.
-type Route = [u16; 2];
+/// An owner's coordinators as indexes, the primary first. If there are fewer, the last repeats.
+type Route = [u16; MAX_COORDINATORS_PER_OWNER];
 
 /// Keeps a [`RoutingTable`] in step with the registry state.
 pub(crate) struct Coordinators {
@@ -33,6 +33,7 @@ pub(crate) struct RoutingTable {
     enrolled_count: usize,
     /// Indexed by owner id. Empty if no coordinator is enrolled.
     routes: Vec<Route>,
+    coordinators_per_owner: usize,
 }
 
 /// One coordinator.
@@ -72,7 +73,7 @@ impl Coordinators {
         let mut table = self.table.lock();
         let enrolled = table.get_enrolled_peers().iter().map(|peer| peer.link.endpoint().clone());
         let (peers, routes) = (self.connect_peers(enrolled.collect(), &[]), table.routes.clone());
-        *table = Arc::new(RoutingTable { peers, enrolled_count: table.enrolled_count, routes });
+        *table = Arc::new(RoutingTable { peers, routes, ..**table });
     }
 
     /// Removes the configured coordinators whose keys `fresh_state` does not list.
@@ -92,24 +93,28 @@ impl Coordinators {
                 public_key: member.public_key,
             })
             .collect();
+        let coordinators_per_owner = state.catalog().get_coordinators_per_owner();
         let mut table = self.table.lock();
         let known = table.get_enrolled_peers().iter().map(|peer| peer.link.endpoint());
         let mut others =
             table.peers[table.enrolled_count..].iter().map(|peer| peer.link.endpoint());
         if known.eq(&enrolled)
             && others.all(|other| self.bootstrap_endpoints.lock().contains(other))
+            && table.coordinators_per_owner == coordinators_per_owner
             && table.routes.len() == state.owners().len()
         {
             return;
         }
         let keys = enrolled.iter().map(|endpoint| &endpoint.public_key);
         let routes = (state.owners())
-            .filter_map(|record| select_coordinators(record.id(), keys.clone()))
+            .filter_map(|record| {
+                select_coordinators(record.id(), keys.clone(), coordinators_per_owner)
+            })
             .map(|indexes| indexes.map(|index| index as u16))
             .collect();
         let enrolled_count = enrolled.len();
         let peers = self.connect_peers(enrolled, &table.peers);
-        *table = Arc::new(RoutingTable { peers, enrolled_count, routes });
+        *table = Arc::new(RoutingTable { peers, enrolled_count, routes, coordinators_per_owner });
     }
 
     fn connect_peers(&self, mut endpoints: Vec<Endpoint>, open: &[Arc<Peer>]) -> Vec<Arc<Peer>> {
@@ -140,10 +145,14 @@ impl RoutingTable {
     }
 
     /// Returns the coordinators that relay row proofs of `owner`, in the order of asking. The
-    /// secondary is first unless only it is unhealthy, so that proofs delay no results.
+    /// secondary is first if it is healthy, so that proofs delay no results.
     pub fn list_relays(&self, owner: OwnerId) -> Vec<usize> {
         let route = self.routes.get(owner.index()).into_iter().flatten();
-        let mut indexes = Vec::from_iter(route.rev().copied().map(usize::from));
+        let mut indexes = Vec::from_iter(route.copied().map(usize::from));
+        indexes.dedup();
+        if let [primary, secondary, ..] = &mut indexes[..] {
+            std::mem::swap(primary, secondary);
+        }
         indexes.sort_by_key(|&index| !self.peers[index].is_healthy());
         indexes
     }
@@ -187,11 +196,11 @@ mod tests {
     #[tokio::test]
     async fn secondary_relays_proofs_unless_it_is_demoted() {
         let socket = TcpListener::bind("127.0.0.1:0").unwrap();
-        let routes = vec![[0, 1], [1, 2]];
+        let routes = vec![[0, 1, 1], [1, 2, 0]];
         let table = RoutingTable { routes, ..RoutingTable::connect_silent_peers(&socket, 3) };
         let list_relays = || [0, 1].map(|id| table.list_relays(OwnerId(id)));
-        assert_eq!(list_relays(), [[1, 0], [2, 1]]);
+        assert_eq!(list_relays(), [vec![1, 0], vec![2, 1, 0]]);
         table.peers[1].demote();
-        assert_eq!(list_relays(), [[0, 1], [2, 1]]);
+        assert_eq!(list_relays(), [vec![0, 1], vec![2, 0, 1]]);
     }
 }

@@ -1,4 +1,4 @@
-//! Assigns each owner to two coordinators by rendezvous hashing.
+//! Assigns each owner to two or three coordinators by rendezvous hashing.
 //!
 //! Owners and clients compute the assignment independently from the registry's state, so the
 //! weight function is part of the protocol. Log entries name owners by their indexes in [`Routes`].
@@ -12,15 +12,23 @@ use crate::keys::PublicKey;
 use crate::owner_set::OwnerSet;
 use crate::state::RegistryState;
 
-/// The number of coordinators to which an owner connects.
-pub const COORDINATORS_PER_OWNER: usize = 2;
+/// The coordinators that ask an owner without a client's request: its primary and its secondary.
+pub const MIN_COORDINATORS_PER_OWNER: usize = 2;
+/// The most coordinators to which an owner connects.
+pub const MAX_COORDINATORS_PER_OWNER: usize = 3;
+/// Their number from format version 5 on, until the steward sets another.
+pub const DEFAULT_COORDINATORS_PER_OWNER: usize = 3;
+
+/// The indexes of an owner's coordinators, the primary first. If there are fewer, the last repeats.
+pub type Route = [usize; MAX_COORDINATORS_PER_OWNER];
 
 /// The assignment of all owners at one checkpoint. Clones share their content.
 #[derive(Debug, Clone, Default)]
 pub struct Routes {
     coordinators: Arc<[CoordinatorRoutes]>,
     /// Indexed by owner id: the result of [`select_coordinators`].
-    routes: Arc<[Option<[usize; COORDINATORS_PER_OWNER]>]>,
+    routes: Arc<[Option<Route>]>,
+    coordinators_per_owner: usize,
 }
 
 /// The owners of one coordinator.
@@ -30,9 +38,10 @@ pub struct CoordinatorRoutes {
     pub id: MemberId,
     /// Its key.
     pub public_key: PublicKey,
-    /// Its primary owners ascending, and then its secondary ones ascending.
+    /// Its primary, its secondary and its tertiary owners, each ascending.
     owners: Vec<OwnerId>,
     primary_count: usize,
+    tertiary_count: usize,
 }
 
 /// Some indexes in [`CoordinatorRoutes::get_owners`]. A coordinator's owners are scattered among
@@ -46,20 +55,27 @@ impl Routes {
         let members =
             || state.catalog().coordinators().map(|entry| (entry.member, entry.public_key));
         let owner_count = state.owners().len();
-        if owner_count == self.routes.len()
+        let coordinators_per_owner = state.catalog().get_coordinators_per_owner();
+        if (owner_count, coordinators_per_owner) == (self.routes.len(), self.coordinators_per_owner)
             && members().eq(self.coordinators.iter().map(|known| (known.id, known.public_key)))
         {
             return self.clone();
         }
-        Self::new(&Vec::from_iter(members()), owner_count as u32)
+        Self::new(&Vec::from_iter(members()), owner_count as u32, coordinators_per_owner)
     }
 
     /// Assigns the first `owner_count` owners to `coordinators`.
-    pub fn new(coordinators: &[(MemberId, PublicKey)], owner_count: u32) -> Self {
+    pub fn new(
+        coordinators: &[(MemberId, PublicKey)],
+        owner_count: u32,
+        coordinators_per_owner: usize,
+    ) -> Self {
         let keys = || coordinators.iter().map(|(_, key)| key);
         let owners = (0..owner_count).map(OwnerId);
-        let routes: Arc<[_]> = owners.map(|owner| select_coordinators(owner, keys())).collect();
-        let mut lists = vec![<[Vec<_>; COORDINATORS_PER_OWNER]>::default(); coordinators.len()];
+        let routes: Arc<[_]> = owners
+            .map(|owner| select_coordinators(owner, keys(), coordinators_per_owner))
+            .collect();
+        let mut lists = vec![<[Vec<_>; MAX_COORDINATORS_PER_OWNER]>::default(); coordinators.len()];
         for (owner, route) in (0..).map(OwnerId).zip(routes.iter().flatten()) {
             for (rank, &index) in route.iter().enumerate() {
                 if !route[..rank].contains(&index) {
@@ -72,9 +88,10 @@ impl Routes {
                 id,
                 public_key,
                 primary_count: lists[0].len(),
+                tertiary_count: lists[2].len(),
                 owners: lists.concat(),
             });
-        Self { coordinators: coordinators.collect(), routes }
+        Self { coordinators: coordinators.collect(), routes, coordinators_per_owner }
     }
 
     /// Returns the unrevoked coordinators, in the order of the catalog.
@@ -88,13 +105,13 @@ impl Routes {
     }
 
     /// Returns the indexes in [`Self::get_coordinators`] of those of `owner`, the primary first.
-    pub fn get_route(&self, owner: OwnerId) -> Option<[usize; COORDINATORS_PER_OWNER]> {
+    pub fn get_route(&self, owner: OwnerId) -> Option<Route> {
         *self.routes.get(owner.index())?
     }
 }
 
 impl CoordinatorRoutes {
-    /// Returns the primary owners ascending, and then the secondary ones ascending.
+    /// Returns the primary, the secondary and the tertiary owners, each ascending.
     pub fn get_owners(&self) -> &[OwnerId] {
         &self.owners
     }
@@ -104,11 +121,25 @@ impl CoordinatorRoutes {
         &self.owners[..self.primary_count]
     }
 
+    /// Returns the number of the primary and the secondary owners.
+    pub fn count_active_owners(&self) -> usize {
+        self.owners.len() - self.tertiary_count
+    }
+
+    /// Returns the index of `owner` in [`Self::get_owners`], given this coordinator's `rank` in its route.
+    pub fn find_index(&self, owner: OwnerId, rank: usize) -> Option<usize> {
+        let bounds = [0, self.primary_count, self.count_active_owners(), self.owners.len()];
+        Some(
+            bounds[rank]
+                + self.owners[bounds[rank]..bounds[rank + 1]].binary_search(&owner).ok()?,
+        )
+    }
+
     /// Returns the owners with `indexes` ascending, or `None` if an index is out of range.
     pub fn resolve_indexes(&self, indexes: &OwnerIndexes) -> Option<Vec<OwnerId>> {
         let owners = indexes.iter().map(|index| self.owners.get(index).copied());
         let mut owners = owners.collect::<Option<Vec<_>>>()?;
-        // The stable sort merges the two ascending runs in linear time.
+        // The stable sort merges the ascending runs in linear time.
         owners.sort();
         Some(owners)
     }
@@ -127,21 +158,24 @@ impl FromIterator<usize> for OwnerIndexes {
     }
 }
 
-/// Returns the indexes of `owner`'s primary and secondary coordinator within `coordinator_keys`.
-///
-/// The two are equal if there is one coordinator, and the result is `None` if there is none. The
-/// selected keys do not depend on the order of `coordinator_keys`.
+/// Returns the indexes of `owner`'s first `count` coordinators within `coordinator_keys`, or `None`
+/// if there is none. The selected keys do not depend on the order of `coordinator_keys`.
 pub fn select_coordinators<'a>(
     owner: OwnerId,
     coordinator_keys: impl IntoIterator<Item = &'a PublicKey>,
-) -> Option<[usize; COORDINATORS_PER_OWNER]> {
-    let (mut primary, mut secondary) = (None, None);
+    count: usize,
+) -> Option<Route> {
+    let mut ranking = [None; MAX_COORDINATORS_PER_OWNER];
     for (index, key) in coordinator_keys.into_iter().enumerate() {
-        let candidate = Some((compute_weight(owner, key), key, index));
-        secondary = secondary.max(primary.min(candidate));
-        primary = primary.max(candidate);
+        let mut candidate = Some((compute_weight(owner, key), key, index));
+        for ranked in ranking.iter_mut().take(count) {
+            if *ranked < candidate {
+                std::mem::swap(ranked, &mut candidate);
+            }
+        }
     }
-    Some([primary?.2, secondary.or(primary)?.2])
+    let last = *ranking.iter().flatten().next_back()?;
+    Some(ranking.map(|ranked| ranked.unwrap_or(last).2))
 }
 
 /// Returns output number `owner` of SplitMix64, seeded with the first 8 bytes of `key`.
@@ -170,15 +204,15 @@ mod tests {
 
     #[test]
     fn handles_fewer_than_two_coordinators() {
-        assert_eq!(select_coordinators(OwnerId(7), &generate_keys(0)), None);
-        assert_eq!(select_coordinators(OwnerId(7), &generate_keys(1)), Some([0, 0]));
+        assert_eq!(select_coordinators(OwnerId(7), &generate_keys(0), 3), None);
+        assert_eq!(select_coordinators(OwnerId(7), &generate_keys(1), 3), Some([0; 3]));
     }
 
     #[test]
     fn indexes_resolve_only_to_assigned_owners() {
-        for coordinator_count in [1, 4] {
+        for (coordinator_count, coordinators_per_owner) in [(1, 3), (2, 3), (4, 2), (4, 3)] {
             let members = Vec::from_iter((0..).map(MemberId).zip(generate_keys(coordinator_count)));
-            let routes = Routes::new(&members, 100);
+            let routes = Routes::new(&members, 100, coordinators_per_owner);
             for (index, coordinator) in routes.get_coordinators().iter().enumerate() {
                 let is_assigned = |owner: &_| routes.get_route(*owner).unwrap().contains(&index);
                 let expected = Vec::from_iter((0..100).map(OwnerId).filter(is_assigned));
@@ -194,13 +228,14 @@ mod tests {
         let keys = generate_keys(4);
         let mut owner_counts = [0; 4];
         for owner in (0..4000).map(OwnerId) {
-            let [primary, secondary] = select_coordinators(owner, &keys).unwrap();
-            assert_ne!(primary, secondary);
+            let [primary, secondary, tertiary] = select_coordinators(owner, &keys, 3).unwrap();
+            assert!(primary != secondary && ![primary, secondary].contains(&tertiary));
+            assert_eq!(select_coordinators(owner, &keys, 2), Some([primary, secondary, secondary]));
             owner_counts[primary] += 1;
-            let reversed = select_coordinators(owner, keys.iter().rev());
-            assert_eq!(reversed, Some([3 - primary, 3 - secondary]));
+            let reversed = select_coordinators(owner, keys.iter().rev(), 3);
+            assert_eq!(reversed, Some([3 - primary, 3 - secondary, 3 - tertiary]));
             let expected = if primary == 3 { secondary } else { primary };
-            assert_eq!(select_coordinators(owner, &keys[..3]).unwrap()[0], expected);
+            assert_eq!(select_coordinators(owner, &keys[..3], 3).unwrap()[0], expected);
         }
         assert!(owner_counts.iter().all(|count| (900..1100).contains(count)), "{owner_counts:?}");
     }

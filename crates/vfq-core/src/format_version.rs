@@ -46,7 +46,8 @@ pub(crate) trait Extensible {
 /// A 32-bit field of version 1, and later fields that are omitted while they have their default.
 ///
 /// Bit 32 of the varint announces the later fields, which follow it directly.
-pub(crate) struct Flagged<Extension>(pub u32, pub Extension);
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Flagged<Extension>(pub u32, pub Extension);
 
 #[derive(Serialize, Deserialize)]
 struct FlaggedField(u64);

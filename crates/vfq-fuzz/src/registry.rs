@@ -76,6 +76,7 @@ pub fn build_writes() -> Vec<Write> {
             catalog,
             &steward,
         ),
+        Write::sign_request(Action::SetCoordinatorsPerOwner(2), catalog, &steward),
         Write::sign_request(Action::ResetOwner(OWNER), catalog, &steward),
     ];
     writes.extend(catalog.attributes().iter().map(|attribute| {

@@ -139,7 +139,7 @@ impl ResultBatch {
         );
         // The leaves are ordered by primary coordinator, by secondary coordinator and by identifier.
         let keys = Vec::from_iter(state.catalog().coordinators().map(|member| member.public_key));
-        let get_sort_key = |owner: OwnerId| (select_coordinators(owner, &keys), owner);
+        let get_sort_key = |owner: OwnerId| (select_coordinators(owner, &keys, 2), owner);
         let mut order = Vec::from_iter(entry.owners.iter().map(get_sort_key));
         order.sort_unstable();
 

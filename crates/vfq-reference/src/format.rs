@@ -159,7 +159,7 @@ pub struct Catalog {
     pub clock_ms: u64,
     pub timestamp_ms: u64,
     /// The extension is the byte 1 and the pins.
-    pub view_count: Flagged<(bool, Table<Pin>)>,
+    pub view_count: Flagged<(u8, Table<Pin>)>,
     /// The origin, the steward's key, the key set and the limits.
     pub settings: Table<(String, Key, Signed<KeySet>, Limits)>,
     pub attributes: Table<Attribute>,

@@ -269,8 +269,8 @@ fn compute_state_root(
 ) -> Result<Hash> {
     let view_count = match &catalog.view_count {
         Extensible::Plain(count) => Extensible::Plain(count),
-        Extensible::Extended(count, (true, pins)) => {
-            Extensible::Extended(count, (true, hash_table(pins)?))
+        Extensible::Extended(count, (marker @ 1.., pins)) => {
+            Extensible::Extended(count, (marker, hash_table(pins)?))
         }
         Extensible::Extended(..) => bail!("the table of pins is not announced"),
     };

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use vfq_core::assignment::{MAX_COORDINATORS_PER_OWNER, MIN_COORDINATORS_PER_OWNER};
 use vfq_core::entry::{Action, Request};
 use vfq_core::format_version::FormatVersion;
 use vfq_core::hash::Hash;
@@ -136,6 +137,7 @@ impl Replica {
             Action::WaivePeriod { owners, last_period } => {
                 self.waive_periods(owners, *last_period)?
             }
+            &Action::SetCoordinatorsPerOwner(count) => set_coordinators_per_owner(catalog, count)?,
             Action::ListReplacedKeys(keys) => self.list_replaced_keys(keys),
             Action::ChallengeV1 { owner, view, keys } => {
                 self.challenge_owner_v1(*owner, *view, keys)?
@@ -167,8 +169,23 @@ fn get_required_version(action: &Action) -> Option<FormatVersion> {
         | Action::ListReplacedKeys(_)
         | Action::WaivePeriod { .. }
         | Action::CreatePin { .. } => Some(FormatVersion::V4),
+        Action::SetCoordinatorsPerOwner(_) => Some(FormatVersion::V5),
         _ => None,
     }
+}
+
+fn set_coordinators_per_owner(
+    catalog: &mut vfq_core::state::Catalog,
+    count: u8,
+) -> Result<(), Rejection> {
+    let (min, max) = (MIN_COORDINATORS_PER_OWNER, MAX_COORDINATORS_PER_OWNER);
+    if !(min..=max).contains(&count.into()) {
+        return Err(Rejection::Malformed(format!(
+            "{count} coordinators for each owner, expected {min} to {max}"
+        )));
+    }
+    catalog.set_coordinators_per_owner(count);
+    Ok(())
 }
 
 fn requires_steward(action: &Action) -> bool {
@@ -184,6 +201,7 @@ fn requires_steward(action: &Action) -> bool {
         | Action::WaivePeriod { .. }
         | Action::CreatePin { .. }
         | Action::RemovePin(_)
+        | Action::SetCoordinatorsPerOwner(_)
         | Action::Upgrade(_) => true,
         Action::DeclareView { .. }
         | Action::DropPin(_)

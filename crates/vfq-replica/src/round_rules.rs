@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
-use vfq_core::assignment::Routes;
+use vfq_core::assignment::{MIN_COORDINATORS_PER_OWNER, Routes};
 use vfq_core::entry::Entry;
-use vfq_core::format_version::FormatVersion;
+use vfq_core::format_version::{Flagged, FormatVersion};
 use vfq_core::hash::{Hash, hash_value};
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::{PublicKey, Signable, Signed};
@@ -46,7 +46,8 @@ pub(crate) struct OpenRounds {
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct RoundMembers {
     coordinators: Vec<(MemberId, PublicKey)>,
-    owner_count: u32,
+    /// The number of owners, and of each one's coordinators beyond two.
+    counts: Flagged<u8>,
     #[serde(skip)]
     routes: OnceLock<Routes>,
 }
@@ -84,9 +85,12 @@ impl OpenRound {
 
     /// Returns the routes at the round's checkpoint.
     pub fn get_routes(&self) -> &Routes {
-        let RoundMembers { coordinators, owner_count, routes } = &*self.members;
+        let RoundMembers { coordinators, counts: Flagged(owner_count, extra_count), routes } =
+            &*self.members;
+        let coordinators_per_owner = MIN_COORDINATORS_PER_OWNER + usize::from(*extra_count);
         // A snapshot can state any `owner_count`.
-        routes.get_or_init(|| Routes::new(coordinators, (*owner_count).min(MAX_ENROLLMENTS as u32)))
+        let owner_count = (*owner_count).min(MAX_ENROLLMENTS as u32);
+        routes.get_or_init(|| Routes::new(coordinators, owner_count, coordinators_per_owner))
     }
 
     /// Returns the owners that any entry of `lane` has.
@@ -120,9 +124,11 @@ impl OpenRounds {
     fn push_round(&mut self, state: &RegistryState, manifest_digest: Hash) {
         let coordinators = state.catalog().coordinators();
         let coordinators = Vec::from_iter(coordinators.map(|it| (it.member, it.public_key)));
-        let (owner_count, latest) = (state.owners().len() as u32, &mut self.latest_members);
-        if (&coordinators, owner_count) != (&latest.coordinators, latest.owner_count) {
-            *latest = Arc::new(RoundMembers { coordinators, owner_count, routes: OnceLock::new() });
+        let extra_count = state.catalog().get_coordinators_per_owner() - MIN_COORDINATORS_PER_OWNER;
+        let counts = Flagged(state.owners().len() as u32, extra_count as u8);
+        let latest = &mut self.latest_members;
+        if (&coordinators, &counts) != (&latest.coordinators, &latest.counts) {
+            *latest = Arc::new(RoundMembers { coordinators, counts, routes: OnceLock::new() });
         }
         Arc::make_mut(&mut self.rounds).push_back(Arc::new(OpenRound {
             id: RoundId(state.tree_size()),

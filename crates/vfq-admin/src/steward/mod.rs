@@ -164,6 +164,12 @@ impl Steward {
         self.submit_actions(&mut session, &state, actions).await.map(|()| version)
     }
 
+    /// Gives each owner `count` coordinators.
+    pub async fn set_coordinators_per_owner(&mut self, count: u8) -> Result<(), AdminError> {
+        let (mut session, state) = self.open_session().await?;
+        self.submit_actions(&mut session, &state, [Action::SetCoordinatorsPerOwner(count)]).await
+    }
+
     /// Sets and fills the retraction quota of `owner`. `None` selects the default capacity.
     pub async fn set_retraction_quota(
         &mut self,

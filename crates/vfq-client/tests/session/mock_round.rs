@@ -36,8 +36,8 @@ pub struct MockRound {
     /// The reply of each asked owner that has a root.
     pub replies: BTreeMap<OwnerId, OwnerReply>,
     /// The updates that each coordinator has sent with [`Self::serve_owners`].
-    pub sent_updates: [Vec<LaneUpdate>; 2],
-    logged_owners: [BTreeSet<OwnerId>; 2],
+    pub sent_updates: [Vec<LaneUpdate>; 3],
+    logged_owners: [BTreeSet<OwnerId>; 3],
     state: RegistryState,
     links: Vec<CheckpointLink>,
 }

@@ -120,17 +120,22 @@ impl RoundBasis {
         self.routes.get_coordinators()[self.own_index].get_primary_owners().len()
     }
 
-    /// Returns the index in `routes` of the other coordinator of the owner with `slot_index`, or of
-    /// this one if it is the only one.
+    /// Returns the number of the primary and secondary owners. The others are asked only by a retry.
+    pub fn count_active_owners(&self) -> usize {
+        self.routes.get_coordinators()[self.own_index].count_active_owners()
+    }
+
+    /// Returns the index in `routes` of the secondary of a primary owner with `slot_index`, and of
+    /// the primary of any other. That is this coordinator if it is the only one.
     pub fn get_peer_index(&self, slot_index: usize) -> usize {
         let route = self.routes.get_route(self.get_owners()[slot_index]);
         route.expect("the owner has a route")[usize::from(slot_index < self.count_primary_owners())]
     }
 
     pub fn find_slot(&self, owner: OwnerId) -> Option<usize> {
-        let (primary, secondary) = self.get_owners().split_at(self.count_primary_owners());
-        let find_secondary = || Some(primary.len() + secondary.binary_search(&owner).ok()?);
-        primary.binary_search(&owner).ok().or_else(find_secondary)
+        let rank =
+            self.routes.get_route(owner)?.iter().position(|&index| index == self.own_index)?;
+        self.routes.get_coordinators()[self.own_index].find_index(owner, rank)
     }
 
     /// Returns the version and the row count of `owner`, unless no answer can include it.

@@ -91,7 +91,8 @@ impl LaneRun {
             proposed.get_analyst_key(asker.analyst) == basis.get_analyst_key(asker.analyst)
         };
         let get_layout = |basis: &RoundBasis| {
-            (basis.count_primary_owners(), basis.routes.get_coordinators().len())
+            let counts = (basis.count_primary_owners(), basis.count_active_owners());
+            (counts, basis.routes.get_coordinators().len())
         };
         if proposed.get_owners() != basis.get_owners()
             || get_layout(proposed) != get_layout(basis)
@@ -152,11 +153,7 @@ impl LaneRun {
             return;
         };
         let owners = entry.owners.iter().filter_map(|index| routes.get_owners().get(index));
-        let is_shared = |&&owner: &&_| {
-            basis.routes.get_route(owner).is_some_and(|route| route.contains(&basis.own_index))
-        };
-        let slot_indexes =
-            Vec::from_iter(owners.filter(is_shared).filter_map(|&owner| basis.find_slot(owner)));
+        let slot_indexes = Vec::from_iter(owners.filter_map(|&owner| basis.find_slot(owner)));
         self.takeover.record_entry(context, &self.requests, (index, &slot_indexes), now);
         for slot_index in slot_indexes {
             self.requests.slots[slot_index].is_logged = true;

@@ -389,8 +389,10 @@ impl LaneRequests {
         let overdue_count = self.pending.len().saturating_sub(self.awaited_count);
         let is_congested = is_congestion(overdue_count, self.basis.count_primary_owners());
         let mut delays = Vec::new();
-        for (slot, &owner) in self.slots.iter().zip(owners) {
+        let active_count = self.basis.count_active_owners();
+        for (index, (slot, &owner)) in self.slots.iter().zip(owners).enumerate() {
             let delay = match slot.stage {
+                Stage::Unasked if index >= active_count => None,
                 Stage::Failed(delay) => Some((delay, None)),
                 Stage::Unasked => match context.links.select_connection(owner, id.lane, now) {
                     Ok((_, queue)) => {

@@ -1,4 +1,5 @@
-//! Which of an owner's two coordinators asks it first, and when the other takes over.
+//! Which of an owner's first two coordinators asks it first, and when the other takes over. The
+//! third asks it only for a client's retry.
 //!
 //! Each coordinator judges its peers and itself by the order of their entries in the log. If their
 //! judgments differ, an owner is asked twice or after a takeover, but never left out.
@@ -116,7 +117,8 @@ impl Takeover {
             peer.is_contested |= !peer.is_delegate;
             !peer.is_delegate
         };
-        (0..slots.len()).filter(|&index| slots[index].is_open()).filter(is_dispatched).collect()
+        let indexes = 0..basis.count_active_owners();
+        indexes.filter(|&index| slots[index].is_open()).filter(is_dispatched).collect()
     }
 
     /// Records an entry of the coordinator with `peer_index`, which has the owners of `slot_indexes`.
@@ -139,7 +141,13 @@ impl Takeover {
             return;
         }
         let record = context.peers.entry(coordinators[peer_index].id).or_default();
-        if slot_indexes.iter().any(|&index| index < primary_count) {
+        let has_own_primaries = (slot_indexes.iter())
+            .any(|&index| index < primary_count && basis.get_peer_index(index) == peer_index);
+        let is_peer_slot = |&index: &usize| {
+            (primary_count..basis.count_active_owners()).contains(&index)
+                && basis.get_peer_index(index) == peer_index
+        };
+        if has_own_primaries {
             record.delegation_end = now + DELEGATION_TIMEOUT;
             if std::mem::take(&mut self.peers[peer_index].is_contested) {
                 record.record_contest(true);
@@ -148,11 +156,10 @@ impl Takeover {
         if is_first && !self.is_finished() {
             // A peer that has left its owners to this coordinator can still log others in time.
             let is_replaced = record.is_late(now)
-                && slot_indexes.iter().all(|&index| index < primary_count)
-                && (primary_count..slots.len()).any(|index| {
-                    slots[index].stage == Stage::Replied
-                        && basis.get_peer_index(index) == peer_index
-                });
+                && !slot_indexes.iter().any(is_peer_slot)
+                && (0..slots.len())
+                    .filter(is_peer_slot)
+                    .any(|index| slots[index].stage == Stage::Replied);
             if is_replaced { record.record_late_lane(now) } else { record.record_timely_lane() }
         }
     }
@@ -183,7 +190,7 @@ impl Takeover {
         let deadline = (*deadline).max(*start_time + TAKEOVER_DELAY + cost.get_max_time());
         // For each peer, how many owners are left to it, and those in no entry.
         let mut shares = vec![(0, Vec::new()); self.peers.len()];
-        for (index, slot) in slots.iter().enumerate() {
+        for (index, slot) in slots[..basis.count_active_owners()].iter().enumerate() {
             let peer_index = basis.get_peer_index(index);
             if index >= basis.count_primary_owners() || self.peers[peer_index].is_delegate {
                 let (count, missing) = &mut shares[peer_index];

@@ -12,8 +12,9 @@ use vfq_core::state::RegistryState;
 pub struct NoticeQueue {
     /// The size of the log whose changes have been queued.
     tree_size: u64,
-    format_version: Option<FormatVersion>,
-    /// The last index of the first state with `format_version`, or 0. No table records an upgrade.
+    /// The format version, and the number of coordinators for each owner.
+    counters: Option<(FormatVersion, usize)>,
+    /// The last index of the first state with `counters`, or 0. No table records their change.
     upgrade_index: u64,
     queue: VecDeque<OwnerId>,
     queued_owners: FxHashSet<OwnerId>,
@@ -28,8 +29,9 @@ impl NoticeQueue {
         is_connected: impl Fn(&OwnerId) -> bool,
         limit: usize,
     ) -> Vec<(OwnerId, u64)> {
-        let format_version = state.catalog().format_version();
-        if self.format_version.replace(format_version).is_some_and(|known| known < format_version) {
+        let counters =
+            (state.catalog().format_version(), state.catalog().get_coordinators_per_owner());
+        if self.counters.replace(counters).is_some_and(|known| known != counters) {
             self.upgrade_index = state.tree_size() - 1;
         }
         let catalog_index = state.catalog().changed_at().max(self.upgrade_index);

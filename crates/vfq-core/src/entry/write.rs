@@ -194,6 +194,8 @@ pub enum Action {
     RemovePin(PinId),
     /// Owner only: the author leaves every later answer at the pin, and may erase its rows.
     DropPin(PinId),
+    /// Steward only, from format version 5 on: gives each owner two or three coordinators.
+    SetCoordinatorsPerOwner(u8),
 }
 
 impl Write {

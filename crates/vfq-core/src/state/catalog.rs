@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::table::{Row, Table};
 use super::{DeltaError, Pin};
+use crate::assignment::{DEFAULT_COORDINATORS_PER_OWNER, MIN_COORDINATORS_PER_OWNER};
 use crate::checkpoint::{RegistryKeySet, Rotation, compute_network_id};
 use crate::entry::{Limits, MemberEnrollment};
 use crate::format_version::{Extended, Extensible, Flagged, FormatVersion, Versioned};
@@ -129,11 +130,13 @@ pub struct Counters {
     pub timestamp_ms: u64,
     /// The number of views ever declared.
     pub view_count: u32,
-    /// Whether the network has ever had a pin. Only then does the root cover the table of pins.
+    /// Whether the root covers the table of pins: after the first pin, or with `coordinators_per_owner`.
     has_pins: bool,
+    /// The number that the steward has set. It is encoded in place of `has_pins`, so it exceeds 1.
+    coordinators_per_owner: Option<u8>,
 }
 
-type EncodedCounters = (Versioned<u64>, u64, u64, Flagged<bool>);
+type EncodedCounters = (Versioned<u64>, u64, u64, Flagged<u8>);
 
 /// The identity, keys and limits of a network.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -283,6 +286,14 @@ impl Catalog {
         self.list_servers(MemberEnrollment::address)
     }
 
+    /// Returns how many coordinators each owner has, if the network has that many.
+    pub fn get_coordinators_per_owner(&self) -> usize {
+        match self.counters.coordinators_per_owner {
+            _ if self.format_version() < FormatVersion::V5 => MIN_COORDINATORS_PER_OWNER,
+            count => count.map_or(DEFAULT_COORDINATORS_PER_OWNER, usize::from),
+        }
+    }
+
     /// Iterates over the certifiers that have not been revoked, by ascending identifier.
     pub fn certifiers(&self) -> impl Iterator<Item = Coordinator<'_>> + Clone {
         self.list_servers(MemberEnrollment::certifier_address)
@@ -316,6 +327,7 @@ impl Catalog {
                 timestamp_ms: 0,
                 view_count: 0,
                 has_pins: false,
+                coordinators_per_owner: None,
             },
             network: compute_network_id(&settings.origin, &settings.steward_key),
             settings: Table::default(),
@@ -468,6 +480,11 @@ impl Catalog {
         table.set(index as u32, self.counters.tree_size, enrollment);
     }
 
+    /// Sets how many coordinators each owner has. `count` must exceed 1.
+    pub fn set_coordinators_per_owner(&mut self, count: u8) {
+        (self.counters.coordinators_per_owner, self.counters.has_pins) = (Some(count), true);
+    }
+
     /// Replaces the record of the pin `id`, or adds it after the last one.
     pub fn set_pin(&mut self, id: PinId, pin: Pin) {
         self.counters.has_pins = true;
@@ -560,7 +577,8 @@ impl Extensible for Counters {
 impl From<Counters> for EncodedCounters {
     fn from(counters: Counters) -> Self {
         let tree_size = Versioned(counters.format_version, counters.tree_size);
-        let view_count = Flagged(counters.view_count, counters.has_pins);
+        let extension = counters.coordinators_per_owner.unwrap_or(counters.has_pins.into());
+        let view_count = Flagged(counters.view_count, extension);
         (tree_size, counters.clock_ms, counters.timestamp_ms, view_count)
     }
 }
@@ -568,8 +586,18 @@ impl From<Counters> for EncodedCounters {
 impl From<EncodedCounters> for Counters {
     fn from(encoded: EncodedCounters) -> Self {
         let (Versioned(format_version, tree_size), clock_ms, timestamp_ms, view_count) = encoded;
-        let Flagged(view_count, has_pins) = view_count;
-        Self { format_version, tree_size, clock_ms, timestamp_ms, view_count, has_pins }
+        let Flagged(view_count, extension) = view_count;
+        let (has_pins, coordinators_per_owner) =
+            (extension > 0, (extension > 1).then_some(extension));
+        Self {
+            format_version,
+            tree_size,
+            clock_ms,
+            timestamp_ms,
+            view_count,
+            has_pins,
+            coordinators_per_owner,
+        }
     }
 }
 

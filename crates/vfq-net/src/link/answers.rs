@@ -167,10 +167,14 @@ fn answer_first_request(
 ) -> Result<LaneAnswer, FrameError> {
     let (request, remainder) =
         postcard::take_from_bytes(batch).map_err(|error| FrameError::Malformed(error.into()))?;
+    // Each link has its own service.
+    let link_id = std::ptr::from_ref(service).addr();
     let check_repetition = |is_large| {
         let encoded_request = &batch[..batch.len() - remainder.len()];
         match service.get_large_replies() {
-            Some(replies) if replies.defer_request(encoded_request, is_large, Instant::now()) => {
+            Some(replies)
+                if replies.defer_request(link_id, encoded_request, is_large, Instant::now()) =>
+            {
                 Err(MissingReason::SentElsewhere)
             }
             _ => Ok(()),

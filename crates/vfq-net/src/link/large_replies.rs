@@ -1,6 +1,6 @@
-//! Keeps an owner from uploading one large reply to both of its coordinators.
+//! Keeps an owner from uploading one large reply to several of its coordinators.
 //!
-//! The second coordinator gets [`MissingReason::SentElsewhere`](vfq_protocol::proofs::MissingReason)
+//! Each further coordinator gets [`MissingReason::SentElsewhere`](vfq_protocol::proofs::MissingReason)
 //! once. It asks again only if a client does not get the result from the first.
 
 use std::hash::{BuildHasher, RandomState};
@@ -29,13 +29,20 @@ struct ReplyList {
 struct LargeReply {
     request_hash: u64,
     start_time: Instant,
-    is_deferred: bool,
+    /// The links whose request has been deferred.
+    deferred_link_ids: Vec<usize>,
 }
 
 impl LargeReplies {
-    /// Returns whether the encoded `request` is the first repetition of one with a large reply.
-    /// Otherwise, `is_large` records that its own reply is large and about to be sent.
-    pub(super) fn defer_request(&self, request: &[u8], is_large: bool, now: Instant) -> bool {
+    /// Returns whether the encoded `request` is the first repetition of one with a large reply by the
+    /// link with `link_id`. Otherwise, `is_large` records that its own reply is large and about to be sent.
+    pub(super) fn defer_request(
+        &self,
+        link_id: usize,
+        request: &[u8],
+        is_large: bool,
+        now: Instant,
+    ) -> bool {
         let ReplyList { replies, hasher, suspension_end } = &mut *self.0.lock();
         replies.retain(|reply| now < reply.start_time + Duration::from_millis(ROUND_LIFETIME_MS));
         if (replies.is_empty() && !is_large) || suspension_end.is_some_and(|end| now < end) {
@@ -44,14 +51,16 @@ impl LargeReplies {
         let request_hash = hasher.hash_one(request);
         let Some(reply) = replies.iter_mut().find(|reply| reply.request_hash == request_hash)
         else {
-            let reply = LargeReply { request_hash, start_time: now, is_deferred: false };
+            let reply = LargeReply { request_hash, start_time: now, deferred_link_ids: Vec::new() };
             replies.extend(is_large.then_some(reply));
             return false;
         };
-        if reply.is_deferred && now >= reply.start_time + LANE_TIMEOUT {
+        let was_deferred = reply.deferred_link_ids.contains(&link_id);
+        if was_deferred && now >= reply.start_time + LANE_TIMEOUT {
             *suspension_end = Some(now + SUSPENSION_TIME);
         }
-        !std::mem::replace(&mut reply.is_deferred, true)
+        reply.deferred_link_ids.extend((!was_deferred).then_some(link_id));
+        !was_deferred
     }
 }
 
@@ -63,8 +72,9 @@ mod tests {
     fn only_the_first_repetition_of_a_request_with_a_large_reply_is_deferred() {
         let (replies, now) = (LargeReplies::default(), Instant::now());
         let requests = [(b"a", false), (b"a", true), (b"b", true), (b"a", false), (b"a", true)];
-        let actual = requests.map(|(request, large)| replies.defer_request(request, large, now));
+        let actual = requests.map(|(request, large)| replies.defer_request(0, request, large, now));
         assert_eq!(actual, [false, false, false, true, false]);
+        assert!(replies.defer_request(1, b"a", false, now));
     }
 
     #[test]
@@ -72,7 +82,7 @@ mod tests {
         let (replies, start_time) = (LargeReplies::default(), Instant::now());
         let requests = [(0, 0), (0, 1), (0, 7), (1, 10), (1, 11), (2, 70), (2, 71)];
         let actual = requests.map(|(request, second)| {
-            replies.defer_request(&[request], true, start_time + Duration::from_secs(second))
+            replies.defer_request(0, &[request], true, start_time + Duration::from_secs(second))
         });
         assert_eq!(actual, [false, true, false, false, false, false, true]);
     }

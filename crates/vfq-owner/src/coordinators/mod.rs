@@ -198,9 +198,9 @@ impl Coordinators {
         Link::new(endpoint.clone(), self.identity.key.clone(), options)
     }
 
-    fn dial_assigned(&self, endpoints: &[Endpoint]) {
+    fn dial_assigned(&self, endpoints: &[Endpoint], count: usize) {
         let keys = endpoints.iter().map(|endpoint| &endpoint.public_key);
-        if let Some(indexes) = select_coordinators(self.identity.owner_id, keys) {
+        if let Some(indexes) = select_coordinators(self.identity.owner_id, keys, count) {
             let mut assigned = indexes.map(|index| endpoints[index].clone()).to_vec();
             assigned.dedup();
             self.configure_links(|settings| settings.endpoints = assigned);

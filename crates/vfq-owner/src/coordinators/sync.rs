@@ -6,6 +6,7 @@ use futures::future::{join_all, pending};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
+use vfq_core::assignment::MAX_COORDINATORS_PER_OWNER;
 use vfq_core::sync::{Nonce, SyncScope};
 use vfq_net::hedge::wait_for_state_timeout;
 use vfq_net::{DualInstant, Endpoint, Link};
@@ -68,7 +69,7 @@ impl Coordinators {
 
     /// Dials the coordinators and keeps the state current. Never returns.
     pub async fn follow_state(&self, bootstrap_endpoints: &[Endpoint]) {
-        self.dial_assigned(bootstrap_endpoints);
+        self.dial_assigned(bootstrap_endpoints, MAX_COORDINATORS_PER_OWNER);
         let widen_bootstrap = async {
             sleep(BOOTSTRAP_TIMEOUT).await;
             // The status of the links is irrelevant: a revoked coordinator accepts connections.
@@ -227,7 +228,7 @@ impl Coordinators {
     }
 
     fn install_state(&self, state: VerifiedOwnerState) {
-        self.dial_assigned(&list_endpoints(&state));
+        self.dial_assigned(&list_endpoints(&state), state.catalog().get_coordinators_per_owner());
         self.state.send_replace(Some(state));
     }
 }

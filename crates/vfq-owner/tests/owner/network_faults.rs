@@ -129,7 +129,8 @@ async fn starts_although_its_first_two_coordinators_are_revoked_and_running() {
     let endpoints = &mut network.config.coordinators;
     let enrolled_count = endpoints.len();
     for index in 0.. {
-        let assigned = select_coordinators(OWNER, endpoints.iter().map(|known| &known.public_key));
+        let assigned =
+            select_coordinators(OWNER, endpoints.iter().map(|known| &known.public_key), 3);
         if assigned.unwrap().iter().all(|&index| index >= enrolled_count) {
             break;
         }

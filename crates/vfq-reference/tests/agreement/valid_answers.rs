@@ -132,6 +132,7 @@ fn upgraded_network_in_a_later_epoch_gives_equal_exclusions() {
     registry.submit(&Write::InstallKeySet(key_set)).unwrap();
     let quota = Action::SetRetractionQuota { owner: OwnerId(1), row_count: Some(7) };
     registry.submit_action(quota, &steward).unwrap();
+    registry.submit_action(Action::SetCoordinatorsPerOwner(2), &steward).unwrap();
 
     let mut network = Network { registry, ..NETWORK.clone() };
     network.publish_root(OwnerId(9));

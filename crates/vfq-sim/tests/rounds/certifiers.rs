@@ -123,7 +123,7 @@ async fn three_dead_certifiers_of_eight_make_no_owner_overdue() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn owner_whose_two_coordinators_are_dead_is_not_overdue() {
+async fn owner_whose_three_coordinators_are_dead_is_not_overdue() {
     let mut settings = ClusterSettings { coordinator_count: 4, ..build_settings(12, 3) };
     settings.limits.period_ms = 10_000;
     let mut cluster = InProcessCluster::start(settings).await.unwrap();
@@ -135,17 +135,17 @@ async fn owner_whose_two_coordinators_are_dead_is_not_overdue() {
     let keys = Vec::from_iter(catalog.coordinators().map(|coordinator| coordinator.public_key));
     let mut routes = BTreeMap::<_, u32>::new();
     for owner in (0..12).map(OwnerId) {
-        let mut route = select_coordinators(owner, &keys).unwrap();
+        let mut route = select_coordinators(owner, &keys, 3).unwrap();
         route.sort_unstable();
         *routes.entry(route).or_default() += 1;
     }
-    let ([first, second], _) = routes.into_iter().min_by_key(|&(_, count)| count).unwrap();
+    let (route, _) = routes.into_iter().min_by_key(|&(_, count)| count).unwrap();
     // The certifiers get the entries, and the first period is still open.
     wait_until(async || {
         session.sync().await.unwrap().catalog().clock_ms() > catalog.clock_ms() + 1_000
     })
     .await;
-    for index in [second, first] {
+    for index in route.into_iter().rev() {
         cluster.coordinators.remove(index).shutdown().await;
     }
     assert_nobody_is_overdue(&session, catalog).await;

@@ -1,4 +1,4 @@
-//! Which reports of two coordinators exclude an owner.
+//! Which reports of its coordinators exclude an owner.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -39,7 +39,7 @@ struct CoordinatorFaults {
 
 #[derive(Default)]
 struct Faults {
-    coordinators: [Arc<CoordinatorFaults>; 2],
+    coordinators: [Arc<CoordinatorFaults>; 3],
     owner: Arc<DishonestOwner>,
 }
 
@@ -84,7 +84,8 @@ impl FaultHook for CoordinatorFaults {
 
 impl Hooks for Faults {
     fn configure_coordinator(&self, name: &str, options: &mut CoordinatorOptions) {
-        options.fault_hook = Some(self.coordinators[usize::from(name != "coordinator-0")].clone());
+        let index: usize = name.strip_prefix("coordinator-").unwrap().parse().unwrap();
+        options.fault_hook = Some(self.coordinators[index].clone());
     }
 
     fn configure_owner(&self, owner: OwnerId, options: &mut OwnerOptions) {
@@ -95,10 +96,15 @@ impl Hooks for Faults {
 }
 
 impl FaultyNetwork {
-    /// Returns after an honest answer, once the coordinators report absent owners as offline.
     async fn start() -> Self {
-        let (settings, faults) =
-            (ClusterSettings::for_tests(OWNER_COUNT), Arc::<Faults>::default());
+        Self::start_with(2).await
+    }
+
+    /// Returns after an honest answer, once the coordinators report absent owners as offline.
+    async fn start_with(coordinator_count: usize) -> Self {
+        let settings =
+            ClusterSettings { coordinator_count, ..ClusterSettings::for_tests(OWNER_COUNT) };
+        let faults = Arc::<Faults>::default();
         let cluster = InProcessCluster::start_with(settings, Default::default(), faults.clone());
         let cluster = cluster.await.unwrap();
         while !cluster.coordinators.iter().all(|coordinator| coordinator.is_warmed_up()) {
@@ -216,13 +222,18 @@ async fn lost_link_of_either_coordinator_excludes_no_owner() {
     }
 }
 
-/// The client cannot tell this from an offline owner, which must not block an answer.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue: two faulty coordinators hide a healthy owner")]
-async fn known_issue_one_coordinator_hides_no_owner_while_the_other_is_down() {
-    let network = FaultyNetwork::start().await;
-    network.replace_outcome(0, Replacement::Offline);
-    network.set_behaviors([None, Some(StaySilent)]);
-    let exclusions = network.query_exclusions(0.1).await.unwrap_or_default();
-    assert!(exclusions.is_empty(), "known issue: two faulty coordinators hide a healthy owner");
+async fn one_coordinator_hides_no_owner_while_another_is_down() {
+    let pairs = [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)];
+    let check_pair = async |(liar_index, silent_index): (usize, usize)| {
+        let network = FaultyNetwork::start_with(3).await;
+        network.replace_outcome(liar_index, Replacement::Offline);
+        network.faults.coordinators[silent_index].coordinator.set_behavior(Some(StaySilent));
+        assert_eq!(
+            network.query_exclusions(0.1).await,
+            Ok(Vec::new()),
+            "{liar_index} {silent_index}"
+        );
+    };
+    futures::stream::iter(pairs).for_each_concurrent(3, check_pair).await;
 }

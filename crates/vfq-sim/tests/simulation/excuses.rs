@@ -55,13 +55,19 @@ impl Excuses {
         })
     }
 
-    /// Returns whether no coordinator of `owner` is correct and has all its links. No fault of the
-    /// registry counts, since a failure to log never excludes.
+    /// Returns whether neither of the first two coordinators of `owner` is correct and has all its
+    /// links, and either the third is not, or both can report the owner. No fault of the registry
+    /// counts, since a failure to log never excludes.
     pub fn is_unreachable(&self, owner: OwnerId) -> bool {
-        self.fixture
-            .list_coordinators(owner.index())
-            .into_iter()
-            .all(|index| self.is_path_faulty(index, owner))
+        let indexes = self.fixture.list_coordinators(owner.index());
+        let can_report = |&index: &usize| {
+            self.has_fault(|fault| {
+                !matches!(fault, Fault::Crash(_) | Fault::Pause(_))
+                    && self.affects_path(fault, index, owner)
+            })
+        };
+        indexes.iter().all(|&index| self.is_path_faulty(index, owner))
+            || indexes.iter().take(2).all(can_report)
     }
 
     pub fn may_exclude(&self, owner: OwnerId) -> bool {
@@ -99,8 +105,12 @@ impl Excuses {
     }
 
     fn is_path_faulty(&self, coordinator: usize, owner: OwnerId) -> bool {
+        self.has_fault(|fault| self.affects_path(fault, coordinator, owner))
+    }
+
+    fn affects_path(&self, fault: Fault, coordinator: usize, owner: OwnerId) -> bool {
         let coordinator = Party::Coordinator(coordinator);
-        self.has_fault(|fault| match fault {
+        match fault {
             Fault::Block(first, second) | Fault::Reset(first, second) => {
                 let mut peers = [self.client, Party::Owner(owner.index())]
                     .into_iter()
@@ -108,7 +118,7 @@ impl Excuses {
                 peers.any(|peer| get_link_id(coordinator, peer) == get_link_id(first, second))
             }
             _ => fault.affects_party(coordinator),
-        })
+        }
     }
 
     fn is_censored(&self, coordinator: usize) -> bool {

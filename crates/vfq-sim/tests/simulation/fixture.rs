@@ -113,6 +113,7 @@ impl Fixture {
         let route = vfq_core::assignment::select_coordinators(
             OwnerId(owner as u32),
             &self.coordinator_keys,
+            self.genesis_state.catalog().get_coordinators_per_owner(),
         );
         let mut indexes = Vec::new();
         for index in route.unwrap() {

@@ -23,6 +23,7 @@ mod registry;
 mod registry_calls;
 mod scenario;
 mod trace;
+mod vote;
 mod world;
 
 use std::ops::Range;

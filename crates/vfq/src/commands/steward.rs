@@ -82,6 +82,15 @@ pub enum StewardCommand {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
+    /// Set how many coordinators each owner has. With 3, an exclusion needs the reports of two
+    SetCoordinatorsPerOwner {
+        /// The steward's configuration
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// 2 or 3
+        #[arg(value_parser = clap::value_parser!(u8).range(2..=3))]
+        count: u8,
+    },
     /// Set how many rows an owner may retract, and fill that quota
     SetRetractionQuota {
         /// The steward's configuration
@@ -229,6 +238,10 @@ impl StewardCommand {
                 )?)
             }),
             Self::Upgrade { config } => block_on(upgrade_network(&config)),
+            Self::SetCoordinatorsPerOwner { config, count } => block_on(async {
+                Steward::open(&config)?.set_coordinators_per_owner(count).await?;
+                Ok(writeln!(stdout(), "Each owner now has up to {count} coordinators.")?)
+            }),
             Self::SetRetractionQuota { config, owner_id, row_count, .. } => block_on(async {
                 Steward::open(&config)?.set_retraction_quota(OwnerId(owner_id), row_count).await?;
                 let capacity =

@@ -10,7 +10,7 @@ use vfq_registry::RegistryConfig;
 use crate::harness::{TestCluster, run_vfq, wait_until};
 
 /// Returns the status and body of `path` at the metrics address that process `name` logged last.
-fn fetch_endpoint(cluster: &TestCluster, name: &str, path: &str) -> (u16, String) {
+pub fn fetch_endpoint(cluster: &TestCluster, name: &str, path: &str) -> (u16, String) {
     let log = fs::read_to_string(cluster.get_path(&format!("logs/{name}.log"))).unwrap();
     let address = log.rsplit_once("serving metrics address=").unwrap().1.lines().next().unwrap();
     let request = ureq::get(format!("http://{address}{path}")).config().proxy(None);

@@ -10,6 +10,7 @@ use vfq_registry::RegistryConfig;
 use vfq_replica::testing::derive_key;
 
 use crate::harness::{TestCluster, wait_until};
+use crate::servers::fetch_endpoint;
 
 const SQL: &str = "SELECT COUNT(*) FROM records";
 
@@ -47,9 +48,40 @@ fn enrolls_a_large_roster_once_and_nothing_of_an_invalid_one() {
     as_analyst.assert_failure(2, "not the steward's key");
 }
 
+/// Returns once the three coordinators have `count` connections for each of 24 owners.
+fn set_coordinators_per_owner(cluster: &TestCluster, count: u64) {
+    let command = format!("steward set-coordinators-per-owner --config DIR/steward.toml {count}");
+    cluster.run_command(&command).assert_success();
+    let count_owners = |index| {
+        let (_, text) = fetch_endpoint(cluster, &format!("coordinator-{index}"), "/metrics");
+        let value =
+            text.lines().find_map(|line| line.strip_prefix("vfq_coordinator_serving_owners "));
+        value.unwrap().parse::<u64>().unwrap()
+    };
+    wait_until("the owners follow", || (0..3).map(count_owners).sum::<u64>() == 24 * count);
+}
+
+#[test]
+fn third_coordinator_of_a_running_network_replaces_the_two_others() {
+    let cluster = TestCluster::start("--owners 24 --registry-nodes 1 --coordinators 3");
+    let save_answer = |name| {
+        let path = cluster.get_path(name);
+        cluster.run_query(&["--min-coverage", "1", "--save", &path], SQL).assert_success();
+    };
+    set_coordinators_per_owner(&cluster, 2);
+    save_answer("two.vfq");
+    set_coordinators_per_owner(&cluster, 3);
+    cluster.open_directory().kill_processes(&["coordinator-0", "coordinator-1"]).unwrap();
+    save_answer("three.vfq");
+    for name in ["two.vfq", "three.vfq"] {
+        cluster.run_command(&format!("verify --trust DIR/trust.toml DIR/{name}")).assert_success();
+    }
+}
+
 #[test]
 fn owners_and_a_session_follow_the_removal_of_dead_coordinators_until_it_is_revoked() {
     let cluster = TestCluster::start("--owners 24 --registry-nodes 1 --coordinators 3");
+    set_coordinators_per_owner(&cluster, 2);
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let config = ClientConfig::read(cluster.get_path("analyst.toml").as_ref()).unwrap();
     let session = runtime.block_on(Session::connect(&config)).unwrap();

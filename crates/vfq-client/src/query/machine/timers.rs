@@ -38,6 +38,12 @@ pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The least such time for a coordinator that has sent nothing for the lane. It gets twice the time
 /// that the others took, so a paused one costs queries little.
 pub(crate) const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(300);
+/// An owner that has been overdue for this long, without progress, counts as failed in a vote of its
+/// three coordinators. One that is silent for this long is stalled anyway.
+pub(super) const OVERDUE_VOTE_DELAY: Duration = Duration::from_millis(1_500);
+/// The age of a lane at which the third coordinator is asked for an owner that only one other lists
+/// as evaluating. It precedes [`PROGRESS_TIMEOUT`], so that report never decides alone.
+pub(super) const EVALUATION_RETRY_DELAY: Duration = Duration::from_secs(3);
 /// The age until which a lane waits for a coordinator that is down, if no other can supply a result.
 /// With the repeats, that exceeds the longest delay before a link reconnects.
 pub(super) const RECONNECT_TIMEOUT: Duration = Duration::from_secs(1);

@@ -6,6 +6,7 @@
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::time::{Duration, Instant};
 
+use vfq_core::assignment::MIN_COORDINATORS_PER_OWNER;
 use vfq_protocol::proofs::MissingReason::{self, Offline};
 use vfq_protocol::row_proofs::{HEARTBEAT_INTERVAL, Priority, RowProofOutcome};
 
@@ -137,7 +138,16 @@ impl Task {
     /// `progress_time`, since a reply may have been queued behind the proof that arrived then.
     pub fn advance(&mut self, now: Instant, progress_time: Instant) -> ControlFlow<TaskFailure> {
         self.timer = None;
+        let is_confirmed =
+            |relay: &&Relay| matches!(relay.attempt, Attempt::Failed { is_confirmed: true, .. });
+        if self.relays.iter().filter(is_confirmed).count() >= MIN_COORDINATORS_PER_OWNER
+            && self.lacks_proof()
+            && let Some((_, reason)) = self.find_report(false)
+        {
+            return Break(TaskFailure::Owner(reason));
+        }
         self.start_hedge(now, progress_time);
+        self.start_third_relay(now, progress_time);
         let get_silence_end =
             |relay: &Relay| relay.last_reply_time.max(progress_time) + SILENCE_TIMEOUT;
         let used = || self.relays.iter().filter(|relay| relay.attempt != Attempt::Unused);
@@ -197,9 +207,9 @@ impl Task {
         time <= now
     }
 
-    /// Asks the other coordinators once the first is late, busy or has failed.
+    /// Asks the second coordinator once the first is late, busy or has failed.
     fn start_hedge(&mut self, now: Instant, progress_time: Instant) {
-        let [first, .., Relay { attempt: Attempt::Unused, .. }] = &self.relays[..] else { return };
+        let [first, Relay { attempt: Attempt::Unused, .. }, ..] = &self.relays[..] else { return };
         let late_time = first.last_reply_time.max(progress_time) + HEDGE_DELAY;
         let time = match first.attempt {
             Attempt::Verifying => return,
@@ -210,9 +220,34 @@ impl Task {
         };
         let time = time.min(progress_time + self.timeout / HEDGE_DIVISOR);
         if self.has_passed(now, time, ProofTimer::Hedge) {
-            for relay in &mut self.relays[1..] {
-                (relay.attempt, relay.last_reply_time) = (Attempt::SendAt(now), now);
-            }
+            self.relays[1].start_attempt(now);
+        }
+    }
+
+    /// Asks the third coordinator once the others have both failed or fallen silent, or one has and
+    /// the other takes long or reports a backlog. It would only add load while both reply.
+    fn start_third_relay(&mut self, now: Instant, progress_time: Instant) {
+        let [first, second, Relay { attempt: Attempt::Unused, .. }] = &self.relays[..] else {
+            return;
+        };
+        let get_failure_time = |relay: &Relay| match relay.attempt {
+            Attempt::Failed { .. } => progress_time,
+            _ => relay.last_reply_time.max(progress_time) + HEDGE_DELAY + HEARTBEAT_INTERVAL,
+        };
+        if second.attempt == Attempt::Unused || !self.lacks_proof() {
+            return;
+        }
+        let long_time = match first.has_backlog || second.has_backlog {
+            true => progress_time,
+            false => progress_time + self.timeout / HEDGE_DIVISOR,
+        };
+        let [first, second] = [first, second].map(get_failure_time);
+        if self.has_passed(
+            now,
+            long_time.clamp(first.min(second), first.max(second)),
+            ProofTimer::Hedge,
+        ) {
+            self.relays[2].start_attempt(now);
         }
     }
 
@@ -227,6 +262,10 @@ impl Task {
 }
 
 impl Relay {
+    pub fn start_attempt(&mut self, now: Instant) {
+        (self.attempt, self.last_reply_time) = (Attempt::SendAt(now), now);
+    }
+
     pub fn get_request_id(&self) -> Option<usize> {
         if let Attempt::Sent { request_id, .. } = self.attempt { Some(request_id) } else { None }
     }

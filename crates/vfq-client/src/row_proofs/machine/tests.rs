@@ -9,7 +9,7 @@ use super::*;
 const OWNER: OwnerId = OwnerId(0);
 const NEVER: u64 = u64::MAX;
 
-/// A machine whose owners all have the coordinators 0 and 1.
+/// A machine whose owners all have the coordinators 0 and 1, unless a test adds a third.
 struct Harness {
     machine: ProofMachine,
     start: Instant,
@@ -28,7 +28,16 @@ impl Harness {
     }
 
     fn with_settings(owner_count: u32, priority: Priority, times: ProofTimes) -> Self {
-        let tasks = (0..owner_count).map(|id| ((0, OwnerId(id)), vec![0, 1], Duration::ZERO));
+        Self::with_route(owner_count, &[0, 1], priority, times)
+    }
+
+    fn with_route(
+        owner_count: u32,
+        route: &[usize],
+        priority: Priority,
+        times: ProofTimes,
+    ) -> Self {
+        let tasks = (0..owner_count).map(|id| ((0, OwnerId(id)), route.to_vec(), Duration::ZERO));
         let cells = ProvedCells::default();
         let mut registry = vfq_replica::testing::TestRegistry::new(1);
         registry.publish_root(OwnerId(0), 1).unwrap();
@@ -96,7 +105,7 @@ impl Harness {
 
     /// Lets each coordinator give its reply once a second, until its end time in seconds. Returns
     /// the second in which the only task fails.
-    fn run_until_failure(&mut self, replies: &[(RowProofOutcome, u64); 2]) -> (u64, TaskFailure) {
+    fn run_until_failure(&mut self, replies: &[(RowProofOutcome, u64)]) -> (u64, TaskFailure) {
         for time_s in self.time_ms / 1_000..200 {
             self.advance_to(self.time_ms.max(1_000 * time_s));
             for (coordinator, (outcome, end_s)) in replies.iter().enumerate() {
@@ -136,6 +145,30 @@ fn owner_fails_only_on_a_report_that_no_outage_of_the_link_follows() {
         ([(Backlogged, NEVER), (Accepted, NEVER)], (60, Overloaded)),
     ] {
         assert_eq!(Harness::new(1).run_until_failure(&replies), expected, "{replies:?}");
+    }
+}
+
+#[test]
+fn two_of_three_coordinators_decide_and_the_third_is_asked_only_after_a_fault() {
+    use TaskFailure::{Overloaded, Owner};
+    let (offline, working, silent) =
+        (|| (Missing(Offline), NEVER), || (Accepted, NEVER), || (Accepted, 0));
+    let backlog = || (Backlogged, NEVER);
+    for (replies, expected, is_third_asked) in [
+        ([offline(), offline(), working()], (0, Owner(Offline)), false),
+        ([working(), working(), offline()], (60, Overloaded), false),
+        ([backlog(), backlog(), offline()], (0, TaskFailure::Backlogged), false),
+        ([offline(), working(), offline()], (4, Owner(Offline)), true),
+        ([working(), offline(), offline()], (4, Owner(Offline)), true),
+        ([backlog(), offline(), offline()], (0, Owner(Offline)), true),
+        ([silent(), offline(), offline()], (2, Owner(Offline)), true),
+        ([offline(), silent(), silent()], (10, Owner(Offline)), true),
+    ] {
+        let mut harness =
+            Harness::with_route(1, &[0, 1, 2], Priority::DefaultRule, ProofTimes::default());
+        let result = harness.run_until_failure(&replies);
+        let actual = (result, harness.sent.iter().any(|&(_, coordinator)| coordinator == 2));
+        assert_eq!(actual, (expected, is_third_asked), "{replies:?}");
     }
 }
 

@@ -1,13 +1,14 @@
-//! Drives one query machine against a registry, two coordinators and owners that a test scripts.
+//! Drives one query machine against a registry, coordinators and owners that a test scripts.
 
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use vfq_client::machine::{Action, Analyst, PairKeys, QueryMachine, QueryPlan, Timer};
 use vfq_client::{ErrorKind, QueryError, QueryOptions};
+use vfq_core::entry::{MemberEnrollment, Role, Write};
 use vfq_core::hash::Hash;
-use vfq_core::ids::OwnerId;
-use vfq_core::keys::{PublicKey, Signable};
+use vfq_core::ids::{MemberId, OwnerId};
+use vfq_core::keys::{PublicKey, Signable, Signed};
 use vfq_core::round::{PairKey, Round, RoundRequest};
 use vfq_core::sync::SyncScope;
 use vfq_protocol::proofs::MissingReason;
@@ -65,7 +66,26 @@ impl Harness {
     }
 
     pub fn start_with(options: QueryOptions) -> Self {
-        let (registry, now) = (REGISTRY.0.clone(), Instant::now());
+        Self::start_in(REGISTRY.0.clone(), options)
+    }
+
+    /// Like [`Self::join`] with three coordinators. Also returns the owner's, the primary first.
+    pub fn join_with_three_coordinators() -> (Self, OwnerId, [usize; 3]) {
+        let (mut registry, role) =
+            (REGISTRY.0.clone(), Role::Coordinator { address: "127.0.0.1:0".into() });
+        let member = MemberEnrollment::new(MemberId(4), get_key(2), "coordinator-2", role);
+        let member = Signed::sign(member, registry.state().network(), &derive_key("steward", 0));
+        registry.submit(&Write::EnrollMember(member)).unwrap();
+        let mut harness =
+            Self::start_in(registry, QueryOptions { min_coverage: 0.5, ..Default::default() });
+        harness.open_round(|_| ());
+        let owner = harness.round().list_primary_owners(0)[0];
+        let route = harness.round().routes.get_route(owner).unwrap();
+        (harness, owner, route)
+    }
+
+    fn start_in(registry: TestRegistry, options: QueryOptions) -> Self {
+        let now = Instant::now();
         let trust = Trust::from_catalog(registry.state().catalog());
         let state =
             VerifiedState::advance(&trust, None, &registry.build_update(SyncScope::Full, 0))
@@ -200,7 +220,8 @@ impl Harness {
     }
 
     pub fn deliver_all_except(&mut self, omitted: &[OwnerId]) {
-        (0..2).for_each(|coordinator| self.deliver_primaries(coordinator, omitted));
+        let count = self.round().routes.get_coordinators().len();
+        (0..count).for_each(|coordinator| self.deliver_primaries(coordinator, omitted));
     }
 
     /// Makes each coordinator deliver what it has been asked for again, and returns those owners.
@@ -277,7 +298,7 @@ impl Harness {
     }
 
     pub fn poll_actions(&mut self) {
-        let find_index = |key| (0..2).find(|&index| get_key(index) == key).unwrap();
+        let find_index = |key| (0..3).find(|&index| get_key(index) == key).unwrap();
         while let Some(action) = self.machine.poll_action(self.now) {
             match action {
                 Action::Join { coordinator, request, .. } => {

@@ -5,3 +5,4 @@ mod exclusions;
 mod harness;
 mod joins;
 mod results;
+mod vote;

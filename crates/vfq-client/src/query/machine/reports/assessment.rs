@@ -1,8 +1,8 @@
 //! Decides from the coordinators' reports for one lane whom to ask again, how long to wait, and
 //! which owners to exclude.
 //!
-//! No report is verified. So an owner is excluded only on the reports of all its coordinators,
-//! apart from those that are down or silent. `docs/rounds.md`, "Failures", is the specification.
+//! No report is verified. So an owner is excluded only on the reports of two coordinators, or of
+//! one whose peers are all down or silent. `docs/rounds.md`, "Failures", is the specification.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use vfq_core::ids::OwnerId;
 use vfq_verify::answer::ReportedReason;
 
+use super::vote::TERTIARY_RANK;
 use super::{Activity, Coordinator, LaneReports, REDIALING, Report, Target, list_ranks};
 use crate::query::machine::timers::*;
 
@@ -112,8 +113,8 @@ impl LaneReports {
             self.retry_time = self.expiry;
         }
         for owner in owners {
-            let Some(Some(target)) = self.targets.get_mut(owner.index()) else { continue };
             for (rank, index) in list_ranks(&self.routes, owner) {
+                let Some(Some(target)) = self.targets.get(owner.index()) else { break };
                 if target.reports[rank] == REDIALING && is_repeated[index] {
                     retries.entry(index).or_default().push(owner);
                 }
@@ -144,13 +145,23 @@ impl LaneReports {
                     };
                     time.max(other.transfer_end.unwrap_or(time))
                 };
-                let others = list_ranks(&self.routes, owner).filter(|other| other.0 != rank);
-                let time = others.map(compute_time).max().unwrap_or(lane_time);
+                let is_peer = |&(other_rank, _): &(usize, usize)| {
+                    let is_uploading = is_deferred && target.is_retried[other_rank];
+                    other_rank != rank && (other_rank != TERTIARY_RANK || is_uploading)
+                };
+                let time = if rank == TERTIARY_RANK && !is_deferred {
+                    self.compute_tertiary_time(owner, target, lane_time)
+                } else {
+                    let peers = list_ranks(&self.routes, owner).filter(is_peer);
+                    Some(peers.map(compute_time).max().unwrap_or(lane_time))
+                };
                 if target.is_retried[rank] {
                     if is_repeated[index] {
                         retries.entry(index).or_default().push(owner);
                     }
-                } else if !next_retry.wait_until(now, time, Timer::Retry) {
+                } else if time.is_some_and(|time| !next_retry.wait_until(now, time, Timer::Retry)) {
+                    let target =
+                        self.targets[owner.index()].as_mut().expect("the owner is missing");
                     (target.is_retried[rank], self.last_progress) = (true, now);
                     self.coordinators[index].last_contact = Some(now);
                     retries.entry(index).or_default().push(owner);
@@ -185,6 +196,11 @@ impl LaneReports {
             let end = transfer_ends.fold(since + MIN_RETRY_DELAY, Instant::max);
             return (!timer.wait_until(now, end, Timer::FirstEntry)).then_some(Failure::Shared);
         }
+        if let Some(reason) = self.find_vote(now, owner, target, timer) {
+            return Some(Failure::Owner(reason));
+        }
+        let rank_count = if self.has_agreement(owner, target) { TERTIARY_RANK } else { usize::MAX };
+        let ranks = ranks.take(rank_count);
         let is_reported = target.reports.iter().any(|report| report.find_reason().is_some());
         // One coordinator must not fail a query by claiming that an absent owner is working.
         let is_active = ranks.clone().all(|(rank, report, coordinator)| {
@@ -266,7 +282,7 @@ impl LaneReports {
     }
 
     /// Returns when `coordinator`, which has been retried, counts as silent.
-    fn compute_silence_end(&self, coordinator: &Coordinator) -> Option<Instant> {
+    pub(super) fn compute_silence_end(&self, coordinator: &Coordinator) -> Option<Instant> {
         let lane_time = self.median_time.filter(|_| !coordinator.has_sent_update);
         let timeout = lane_time.map_or(SILENCE_TIMEOUT, |median| {
             (2 * (median - self.start)).clamp(MIN_SILENCE_TIMEOUT, SILENCE_TIMEOUT)
@@ -277,7 +293,7 @@ impl LaneReports {
 
     /// Returns when an owner that is late `since` then is excluded if coverage is met. The wait is
     /// longer if the lane was slow for everyone, or if a noticeable part of the answer is at stake.
-    fn compute_grace_end(&self, since: Instant) -> Instant {
+    pub(super) fn compute_grace_end(&self, since: Instant) -> Instant {
         let wait_per_owner = WAIT_PER_LATE_FRACTION / self.target_count as u32;
         let compute_wait = |late_count: usize| {
             (wait_per_owner * late_count as u32).min(wait_per_owner.max(MAX_SHARED_LATE_WAIT))
@@ -312,7 +328,7 @@ impl LaneReports {
 
 impl Report {
     /// Returns what the coordinator holds against the owner.
-    fn find_reason(self) -> Option<ReportedReason> {
+    pub(super) fn find_reason(self) -> Option<ReportedReason> {
         match self {
             Self::Late { .. } => Some(ReportedReason::Stalled),
             Self::Missing(reason) | Self::Unusable(reason) => {

@@ -1,11 +1,12 @@
 //! Records what the coordinators have reported about the owners of one lane. None of it is verified.
 
 mod assessment;
+mod vote;
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use vfq_core::assignment::{COORDINATORS_PER_OWNER, Routes};
+use vfq_core::assignment::{MAX_COORDINATORS_PER_OWNER, Routes};
 use vfq_core::ids::OwnerId;
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::rounds::{LaneStatus, OwnerDelay};
@@ -79,12 +80,12 @@ pub(super) struct LaneReports {
 #[derive(Clone, Default)]
 struct Target {
     /// By rank in the owner's route.
-    reports: [Report; COORDINATORS_PER_OWNER],
-    is_retried: [bool; COORDINATORS_PER_OWNER],
-    activities: [Activity; COORDINATORS_PER_OWNER],
+    reports: [Report; MAX_COORDINATORS_PER_OWNER],
+    is_retried: [bool; MAX_COORDINATORS_PER_OWNER],
+    activities: [Activity; MAX_COORDINATORS_PER_OWNER],
     /// Whether the coordinator has reported [`MissingReason::SentElsewhere`]. Until it is retried
     /// after that, the result is expected of the other one.
-    is_deferred: [bool; COORDINATORS_PER_OWNER],
+    is_deferred: [bool; MAX_COORDINATORS_PER_OWNER],
     /// Whether the owner's work has explained its delay at any time.
     was_backlogged: bool,
     /// The earliest time since which any status has listed the owner as late.
