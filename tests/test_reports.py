@@ -18,7 +18,16 @@ def test_equality_with_a_long_code_warns_of_subcodes(network):
     network.ingest_rows("o0", [{"diagnosis_code": "E11.65"}] * 100)
     answer = network.require_answer(f"{COUNT_SQL} WHERE diagnosis_code = 'E11.6'")
     assert answer["rows"] == [[0]] and "subcodes of E11.6" in answer["warnings"][0]
-    assert "warnings" not in network.require_answer(f"{COUNT_SQL} WHERE diagnosis_code = 'E11.65'")
+    for condition in ("= 'E11.3211'", "LIKE 'E11.6%'"):
+        sql = f"{COUNT_SQL} WHERE diagnosis_code {condition}"
+        assert "warnings" not in network.require_answer(sql)
+
+
+def test_equality_with_a_recorded_parent_code_warns_of_subcodes(network):
+    network.create()
+    network.ingest_rows("o0", [{"diagnosis_code": code} for code in ["E11.65"] * 100 + ["E11.6"]])
+    answer = network.require_answer(f"{COUNT_SQL} WHERE diagnosis_code = 'E11.6'")
+    assert answer["rows"] == [[1]] and "subcodes of E11.6" in answer["warnings"][0]
 
 
 def test_error_omits_a_patient_identifier_in_a_path(network):

@@ -216,14 +216,7 @@ pub fn build_reports(answer: &Answer, min_cell_count: Option<u64>) -> Vec<Report
             // If no row lacks a key, the bound on those that predate it says nothing.
             report.predating_rows.retain(|name, _| name != PATIENT_KEY_NAME || count > 0);
         }
-        let table = ReportTable::new(table, statement, min_cell_count, has_patient_key);
-        let schema = answer.summary().state.catalog().attributes();
-        report.warnings.extend(warnings::list_empty_result_warnings(
-            &statement.query,
-            schema,
-            &table,
-        ));
-        report.table = Some(table);
+        report.table = Some(ReportTable::new(table, statement, min_cell_count, has_patient_key));
         if min_cell_count > Some(1) && has_patient_key && !table::counts_patients(statement) {
             report.warnings.push(LATE_MASK_WARNING.into());
         }

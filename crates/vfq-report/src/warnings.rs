@@ -11,23 +11,18 @@ use vfq_plan::query::{
     ColumnUse, Formula, HavingColumn, Operation, OuterColumn, Query, QueryColumn, ScalarFunction,
     Term,
 };
-use vfq_plan::table::Cell;
 use vfq_verify::VerifiedState;
 use vfq_verify::answer::StatementSummary;
 
-use crate::ReportTable;
-
 /// The most codes that one warning names.
 const MAX_NAMED_CODES: usize = 20;
-/// The length of an ICD category, such as `E11`.
-const ICD_CATEGORY_LENGTH: usize = 3;
 /// The length of an ATC substance, such as `A10BA02`, which has no subcodes.
 const ATC_SUBSTANCE_LENGTH: usize = 7;
 
 /// Returns the warnings that follow from the text of `statement`, which was answered at `state`.
 pub(crate) fn list_warnings(statement: &StatementSummary, state: &VerifiedState) -> Vec<String> {
     let (query, plan) = (&statement.query, &statement.statement.plan);
-    let mut warnings = list_code_warnings(query, state.state().catalog().attributes(), false);
+    let mut warnings = list_code_warnings(query, state.state().catalog().attributes());
     // This release answers only in the current format, so an earlier release has shown this answer.
     if state.current_catalog().format_version() < FormatVersion::V5 {
         let corrections = list_corrections(query, plan, state.state()).into_iter();
@@ -37,31 +32,9 @@ pub(crate) fn list_warnings(statement: &StatementSummary, state: &VerifiedState)
     warnings
 }
 
-/// Returns the further warnings for a `table` that has no row, or shows a 0 or a NULL. A code that
-/// matches no record is often the parent of the recorded ones.
-pub(crate) fn list_empty_result_warnings(
-    query: &Query,
-    schema: &[Attribute],
-    table: &ReportTable,
-) -> Vec<String> {
-    let is_empty = |cell: &&Cell| matches!(cell, Cell::Null | Cell::Integer(0));
-    let empty_count = table.rows.iter().flatten().filter(is_empty).count();
-    if !table.rows.is_empty() && empty_count == table.masked_cells().len() {
-        return Vec::new();
-    }
-    let earlier = list_code_warnings(query, schema, false);
-    let warnings = list_code_warnings(query, schema, true).into_iter();
-    warnings.filter(|warning| !earlier.contains(warning)).collect()
-}
-
 /// Returns a warning for each attribute in which a condition of `query` treats a code differently
-/// from its subcodes, as `= 'E11'` and `BETWEEN 'J09' AND 'J18'` do. With `includes_long_codes`,
-/// so does `= 'E11.6'`.
-fn list_code_warnings(
-    query: &Query,
-    schema: &[Attribute],
-    includes_long_codes: bool,
-) -> Vec<String> {
+/// from its subcodes, as `= 'E11'` and `BETWEEN 'J09' AND 'J18'` do.
+fn list_code_warnings(query: &Query, schema: &[Attribute]) -> Vec<String> {
     let mut codes = BTreeMap::<_, BTreeSet<String>>::new();
     let mut check_set = |column: QueryColumn, set: &ValueSet| {
         if let Some(attribute) = column
@@ -70,7 +43,7 @@ fn list_code_warnings(
             .map(|id| &schema[id.index()])
             && let ValueType::Code { system, max_length } = attribute.value_type
         {
-            for code in list_split_codes(set, system, max_length.into(), includes_long_codes) {
+            for code in list_split_codes(set, system, max_length.into()) {
                 codes.entry(&attribute.name).or_default().insert(code.to_owned());
             }
         }
@@ -123,21 +96,16 @@ fn list_split_codes(
     set: &ValueSet,
     system: CodeSystem,
     max_length: usize,
-    includes_long_codes: bool,
 ) -> impl Iterator<Item = &str> {
     let get_text = |index: usize| set.boundaries().get(index)?.as_text();
     (0..set.boundaries().len()).filter_map(move |index| {
         // The boundary that ends in NUL lies between a code and its first subcode.
         let code = get_text(index)?.strip_suffix('\0')?;
-        let is_single = index.checked_sub(1).and_then(get_text) == Some(code);
         let has_subcodes = match system {
             CodeSystem::Plain => false,
             CodeSystem::Atc => code.len() < ATC_SUBSTANCE_LENGTH,
-            // Only a list of codes could tell `E11.6`, which has subcodes, from `E11.9`. The end of
-            // a range is suspect either way.
-            CodeSystem::Icd10 => {
-                code.len() <= ICD_CATEGORY_LENGTH || !is_single || includes_long_codes
-            }
+            // Only a list of codes could tell `J45.9`, which has subcodes, from `E11.9`.
+            CodeSystem::Icd10 => true,
         };
         let names_subcode = get_text(index + 1).is_some_and(|next| next.starts_with(code));
         (has_subcodes && !names_subcode && (1..max_length).contains(&code.len())).then_some(code)
@@ -165,7 +133,7 @@ mod tests {
 
     fn list_clause_warnings(clauses: &str) -> Vec<String> {
         let (sql, schema) = (format!("SELECT COUNT(*) {clauses}"), build_base_schema());
-        list_code_warnings(&vfq_sql::parse_query(&sql, &schema).unwrap(), &schema, false)
+        list_code_warnings(&vfq_sql::parse_query(&sql, &schema).unwrap(), &schema)
     }
 
     #[test]
@@ -174,7 +142,8 @@ mod tests {
             ("FROM records WHERE diagnosis_code = 'e11'", "E11"),
             ("FROM records WHERE diagnosis_code <> 'E11'", "E11"),
             ("FROM records WHERE diagnosis_code LIKE 'E11'", "E11"),
-            ("FROM records WHERE diagnosis_code IN ('E10', 'E11', 'I48.91')", "E10, E11"),
+            ("FROM records WHERE diagnosis_code IN ('E10', 'E11', 'I48.91')", "E10, E11, I48.91"),
+            ("FROM records WHERE diagnosis_code = 'E11.6'", "E11.6"),
             ("FROM records WHERE diagnosis_code BETWEEN 'J09' AND 'J18'", "J18"),
             ("FROM records WHERE diagnosis_code NOT BETWEEN 'E11.0' AND 'E11.6'", "E11.6"),
             ("FROM records WHERE age > 5 OR diagnosis_code > 'J18'", "J18"),
@@ -204,8 +173,8 @@ mod tests {
             "diagnosis_code >= 'J09' AND diagnosis_code < 'J19'",
             "LEFT(diagnosis_code, 3) BETWEEN 'J09' AND 'J18'",
             "LEFT(diagnosis_code, 3) = 'E11'",
-            "diagnosis_code = 'E11.9'",
-            "diagnosis_code IN ('E11', 'E11.9')",
+            "diagnosis_code = 'E11.3211'",
+            "diagnosis_code IN ('E11', 'E11.3211')",
             "diagnosis_code = 'E11' OR diagnosis_code LIKE 'E11.%'",
             "drug_code = 'A10BA02' AND sex = 'F'",
         ] {
