@@ -17,3 +17,14 @@ The hardest queries are those of policies, publications and indexes, with arrays
 The first limit was 16 kB of text. A chain of 5,000 casts then took seconds, because each rewrite prints its operand. The limit is now 2,000 tokens.
 
 sqlx was taken for JDBC because both send `DateStyle` and `TimeZone`. Their values differ.
+
+## Time and memory
+
+| Option | Result |
+| --- | --- |
+| Count SQLite's instructions | The first design. One instruction can compile a regular expression, and preparing a statement counts none |
+| A child process with resource limits | It needs a hidden command and a process for each of a tool's queries. Not built |
+| One worker thread | One slow query would delay the login of every ODBC connection. Not built |
+| Four workers, SQLite's heap limit, and a check of time and cancellation every 10 instructions | Chosen. The heap limit is for the process, so a query that exceeds it is repeated alone before it fails |
+
+SQLite checks only at jumps, so the length of a program and the cost of a pattern have limits too.

@@ -150,8 +150,8 @@ class Cluster:
 
 
 class Proxy:
-    def __init__(self, config, banner):
-        self.banner = banner
+    def __init__(self, config, banner, pid):
+        self.banner, self.pid = banner, pid
         self.postgres_port, self.console_port = map(int, re.findall(r"127\.0\.0\.1:(\d+)", banner))
         self.token = config.with_suffix(".token").read_text().strip()
         self.uri = f"postgresql://analyst:{self.token}@127.0.0.1:{self.postgres_port}/vfq"
@@ -169,7 +169,7 @@ def start_proxy(config, *flags, **options):
     command = [VFQ, "proxy", "--config", config, "--postgres-port=0", "--console-port=0", *flags]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, **options) as process:
         try:
-            yield Proxy(config, "".join(process.stdout.readline() for _ in range(3)))
+            yield Proxy(config, "".join(process.stdout.readline() for _ in range(3)), process.pid)
         finally:
             process.terminate()
     assert process.returncode == 0

@@ -205,7 +205,7 @@ def test_masks_a_small_difference_of_converted_counts(connection):
         f"1.0 * {left} - {right}",
         f"100 - 100.0 * {right} / {left}",
         f"{left} * {left} - {right} * {right}",
-        f"{left} / (COUNT(*) + {left}) - {right} / ({left} + COUNT(*))",
+        f"{left}::FLOAT8 / (COUNT(*) + {left}) - {right}::FLOAT8 / ({left} + COUNT(*))",
     ]:
         assert connection.execute(f"SELECT {difference} {AT_CLINIC}").fetchone() == (None,)
 
@@ -361,12 +361,10 @@ def test_floor_division_as_sqlalchemy_writes_it_is_refused(connection, is_prepar
         sql = f"SELECT {output} AS anon_1 \nFROM records \nWHERE records.owner_id = {CLINIC_ID}"
         return connection.execute(sql, prepare=is_prepared).fetchone()
 
-    for divisor in ["count(records.cost)", "2"]:
+    for output in ["count(*) / count(records.cost)", "count(*) / 2", "COUNT(*) / 2"]:
         with pytest.raises(psycopg.errors.SyntaxError, match="integer division"):
-            fetch_row(f"count(*) / {divisor}")
-    for output in ["count(*) / CAST(2 AS NUMERIC)", "COUNT(*) / 2"]:
-        assert fetch_row(output) == (2.5,)
-    assert connection.execute(f"SELECT count(*) / 2 {AT_CLINIC}").fetchone() == (2.5,)
+            fetch_row(output)
+    assert fetch_row("count(*) / CAST(2 AS NUMERIC)") == (2.5,)
 
 
 def test_asyncpg_binds_lists_and_floats(proxy):

@@ -1,4 +1,4 @@
-"""Transactions and rounding through the proxy, which follow PostgreSQL."""
+"""Transactions, arithmetic and ordering through the proxy, which follow PostgreSQL."""
 
 from decimal import Decimal
 
@@ -8,6 +8,8 @@ from harness import CLINIC_ID
 
 SETTING = "vfq.min_cell_count"
 FAILING_SQL = "SELECT nothing FROM records"
+AT_CLINIC = f"FROM records WHERE owner_id = {CLINIC_ID}"
+BY_URGENCY = f"(SELECT urgent, COUNT(*) AS n, MIN(cost) AS cost {AT_CLINIC} GROUP BY 1) t"
 
 
 @pytest.fixture
@@ -94,6 +96,13 @@ def test_transaction_stays_usable_after_an_error(connection):
         ("ROUND(ONE * 12345 / 1, -2)", 12300.0),
         ("ROUND(ONE / 1e25, 2)", 0.0),
         ("(5 * ONE / 2)::integer", 3),
+        ("(25e-1 * ONE)::integer", 3),
+        ("(5 * ONE::float8 / 2)::integer", 2),
+        ("ROUND(5 * ONE::float8 / 2)", 2.0),
+        ("ROUND(5 * ONE / 2)", 3.0),
+        ("29 * ONE / 100 * 100 >= 29", True),
+        ("29 * ONE::float8 / 100 * 100 >= 29", False),
+        ("ONE::real / 3", 1 / 3),
     ],
 )
 @pytest.mark.parametrize("is_prepared", [False, True])
@@ -102,3 +111,67 @@ def test_rounds_quotients_as_decimals(connection, expression, expected, is_prepa
     expression = expression.replace("ONE", "(COUNT(*) * 1.0 / COUNT(*))")
     sql = f"SELECT {expression} FROM records WHERE owner_id = {CLINIC_ID}"
     assert connection.execute(sql, prepare=is_prepared).fetchone() == (expected,)
+
+
+@pytest.mark.parametrize(
+    ("sql", "expected"),
+    [
+        (f"SELECT urgent {AT_CLINIC} GROUP BY 1 ORDER BY 1 DESC", [None, True, False]),
+        (f"SELECT urgent {AT_CLINIC} GROUP BY 1 ORDER BY 1 DESC NULLS LAST", [True, False, None]),
+        (f"SELECT urgent FROM {BY_URGENCY} ORDER BY cost DESC LIMIT 2", [None, True]),
+        (f'SELECT -n AS "N" FROM {BY_URGENCY} ORDER BY n', [-1, -2, -2]),
+        (f"SELECT n / SUM(n) OVER () FROM {BY_URGENCY} ORDER BY 1", [0.2, 0.4, 0.4]),
+        (f"SELECT COUNT(*) / SUM(COUNT(*)) OVER () {AT_CLINIC}", [1]),
+        (f"SELECT COUNT(*) * 1e2 / COUNT(*) {AT_CLINIC}", [100]),
+        (f"SELECT SUM(age) / 0.0 {AT_CLINIC}", [None]),
+        (f"SELECT CASE WHEN COUNT(age) > 0 THEN 1.0 / COUNT(age) END {AT_CLINIC}", [None]),
+        (f"SELECT FLOOR(age / 10) * 10 {AT_CLINIC} GROUP BY 1", [None]),
+        (f"SELECT FLOOR(cost / 10.0) * 10 {AT_CLINIC} AND cost < 0 GROUP BY 1", [-10]),
+        (f"SELECT FLOOR(cost / 10::NUMERIC) * 10 {AT_CLINIC} AND cost < 0 GROUP BY 1", [-10]),
+        (rf"SELECT COUNT(*) {AT_CLINIC} AND ward LIKE '\=%'", [2]),
+        (
+            (
+                "SELECT PERCENTILE_CONT(0.25) WITHIN GROUP (ORDER BY dispense_amount) "
+                f"{AT_CLINIC} AND urgent"
+            ),
+            [0.125],
+        ),
+        (
+            f"SELECT PERCENTILE_CONT(0.25) WITHIN GROUP (ORDER BY n * 0.5) FROM {BY_URGENCY}",
+            [0.75],
+        ),
+    ],
+)
+@pytest.mark.parametrize("is_prepared", [False, True])
+def test_result_equals_that_of_postgresql(connection, sql, expected, is_prepared):
+    connection.execute(f"SET {SETTING} = 0")
+    assert [row[0] for row in connection.execute(sql, prepare=is_prepared)] == expected
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"SELECT COUNT(urgent) / COUNT(*) {AT_CLINIC}",
+        f"SELECT COUNT(*) {AT_CLINIC} HAVING 100 * COUNT(urgent)/COUNT(*) > 59",
+        f"SELECT FLOOR(cost / 10) * 10 {AT_CLINIC} GROUP BY 1",
+        f"SELECT MAX(n) / MIN(n) FROM {BY_URGENCY}",
+        f"SELECT SUM(CASE WHEN urgent THEN 1 ELSE 0 END) / COUNT(*) FROM {BY_URGENCY}",
+    ],
+)
+@pytest.mark.parametrize("is_prepared", [False, True])
+def test_integer_division_is_refused(connection, sql, is_prepared):
+    with pytest.raises(psycopg.errors.SyntaxError, match="integer division"):
+        connection.execute(sql, prepare=is_prepared)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"SELECT 1.0 / COUNT(age) {AT_CLINIC}",
+        f"SELECT COUNT(*) {AT_CLINIC} HAVING 0.0 / COUNT(age) > 1",
+        f"SELECT AVG(1.0 / (n - 1)) FROM {BY_URGENCY}",
+    ],
+)
+def test_division_by_zero_is_an_error(connection, sql):
+    with pytest.raises(psycopg.errors.DivisionByZero):
+        connection.execute(sql)

@@ -1,68 +1,13 @@
 """Open bugs of the command line, the Python package and the proxy."""
 
-import re
-import signal
-import threading
 from contextlib import suppress
-from pathlib import Path
 
-import psycopg
 import vfq
 
 from . import declare_issue
 from .network import COUNT_SQL, describe_result, poll_until
 
 BY_SEX_SQL = "SELECT sex, COUNT(*) AS n FROM records GROUP BY sex"
-
-
-@declare_issue(r"grew by \d+ MiB")
-def known_issue_catalog_query_has_a_memory_limit(network, is_control):
-    """SQLite copies each of 7 nested expressions 8 times while it prepares the statement."""
-
-    def read_peak_size_mib():
-        status = Path(f"/proc/{network.processes['proxy'].pid}/status").read_text()
-        return int(re.search(r"VmHWM:\s+(\d+)", status)[1]) // 1024
-
-    network.create(owner_count=0)
-    expression = "+".join("x" * (1 if is_control else 8))
-    levels = "".join(f", t{n + 1} AS (SELECT {expression} AS x FROM t{n})" for n in range(7))
-    sql = f"WITH t0 AS (SELECT oid AS x FROM pg_class){levels} SELECT x FROM t7"
-    with psycopg.connect(network.start_proxy(), autocommit=True) as connection:
-        initial_size_mib = read_peak_size_mib()
-        try:
-            connection.execute(sql)
-        except psycopg.Error as error:
-            assert error.sqlstate, error
-        growth_mib = read_peak_size_mib() - initial_size_mib
-    return growth_mib < 256, f"the peak resident size grew by {growth_mib} MiB"
-
-
-@declare_issue(r"is running: True")
-def known_issue_catalog_query_can_be_cancelled(network, is_control):
-    """The query runs on the connection's task, and one SQLite instruction compiles the pattern."""
-    pattern = "b" if is_control else "(a{1,100}){1,1000}b"
-    sql = (
-        "WITH RECURSIVE t(n) AS (SELECT 1 FROM pg_class UNION ALL SELECT n + 1 FROM t "
-        f"WHERE n < 20000) SELECT count(*) FROM t WHERE ('a' || n) ~ '{pattern}'"
-    )
-
-    def run_statement():
-        with suppress(psycopg.Error):
-            connection.execute(sql)
-
-    network.create(owner_count=0)
-    connection = psycopg.connect(network.start_proxy(), autocommit=True)
-    connection.execute("SET statement_timeout = '1s'")
-    (thread := threading.Thread(target=run_statement, daemon=True)).start()
-    thread.join(1)
-    with suppress(psycopg.errors.CancellationTimeout):
-        connection.cancel_safe(timeout=3)
-    thread.join(4)
-    is_running = thread.is_alive()
-    network.stop_processes("proxy", signal_number=signal.SIGKILL)
-    thread.join()
-    connection.close()
-    return not is_running, f"4 s after the cancel request, the statement is running: {is_running}"
 
 
 @declare_issue(r"exit code 2: .*only the analyst who signed")
@@ -97,16 +42,6 @@ def known_issue_certified_statement_of_a_group_can_be_saved(network, is_control)
             return False, f"UsageError: {error}"
     statements = [answer.sql for answer in vfq.verify(path, network.directory / "alice/trust.toml")]
     return statements == [COUNT_SQL], f"the file has {statements}"
-
-
-@declare_issue(r"warnings: None")
-def known_issue_equality_with_a_recorded_parent_code_warns_of_subcodes(network, is_control):
-    """A code with a dot gets the warning only if its result is empty."""
-    network.create()
-    codes = ["E11.65"] * 100 + ["E11.6"] * (not is_control)
-    network.ingest_rows("o0", [{"diagnosis_code": code} for code in codes])
-    warnings = network.require_answer(f"{COUNT_SQL} WHERE diagnosis_code = 'E11.6'").get("warnings")
-    return bool(warnings), f"warnings: {warnings}"
 
 
 @declare_issue(r"the mask shows '900.00'")

@@ -18,7 +18,7 @@ pub(super) fn apply_operator(
             Operator::Add => left_float + right_float,
             Operator::Subtract => left_float - right_float,
             Operator::Multiply => left_float * right_float,
-            Operator::Divide => left_float / right_float,
+            Operator::Divide | Operator::CheckedDivide => left_float / right_float,
             Operator::Midpoint => left_float.midpoint(right_float),
         }));
     };
@@ -30,7 +30,7 @@ pub(super) fn apply_operator(
         Operator::Subtract => rescale(left)?.checked_sub(rescale(right)?)?,
         Operator::Multiply => left.0.checked_mul(right.0)?,
         Operator::Midpoint => rescale(left)?.checked_add(rescale(right)?)? / 2,
-        Operator::Divide => return None,
+        Operator::Divide | Operator::CheckedDivide => return None,
     };
     Some(cell_type.build_cell(stored))
 }

@@ -49,6 +49,9 @@ pub enum EvaluationError {
          NULLIF(divisor, 0) if a divisor can be 0"
     )]
     Overflow,
+    /// A divisor is 0, in a dialect that has no result for that.
+    #[error("division by zero: write NULLIF(divisor, 0) to get NULL instead")]
+    DivisionByZero,
     /// A histogram is too coarse to determine an order statistic. This plan has finer ones.
     #[error("the histograms of the plan do not determine an order statistic")]
     NeedsRefinement(Plan),
@@ -178,7 +181,11 @@ impl BoundPlan {
                 let rows = self.complete_rows(rows, &groups, &deciding.whole);
                 let columns = query.list_columns(&self.schema);
                 let table = rows.map(|rows| ResultTable { columns, rows, unkeyed_row_count });
-                (table.map_err(|_| EvaluationError::Overflow), deciding)
+                let convert_error = |error| match error {
+                    TermError::DivisionByZero => EvaluationError::DivisionByZero,
+                    _ => EvaluationError::Overflow,
+                };
+                (table.map_err(convert_error), deciding)
             }
             Err((error, failing)) => {
                 (Err(error), DecidingGroups { whole: failing, dropped: Vec::new() })
@@ -357,6 +364,9 @@ impl BoundPlan {
                 Ok(None) => continue,
                 Ok(Some(result)) => results.push(result),
                 Err(TermError::Overflow) => return Err((EvaluationError::Overflow, vec![group])),
+                Err(TermError::DivisionByZero) => {
+                    return Err((EvaluationError::DivisionByZero, vec![group]));
+                }
                 Err(TermError::CoarseHistogram) => coarse_groups.push(group),
             }
             for &(index, range) in &groups[group].coarse_ranges {

@@ -9,13 +9,15 @@ use crate::arithmetic::{
     apply_operator, cast_cell, interpolate_cells, round_as_decimal, round_cell,
 };
 use crate::cell::Cell;
-use crate::query::{Formula, HavingColumn, Operation, Term};
+use crate::query::{Formula, HavingColumn, Operation, Operator, Term};
 
 /// The reason that a term has no value.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum TermError {
     /// A number is outside the range of its type.
     Overflow,
+    /// The divisor of [`Operator::CheckedDivide`] is 0.
+    DivisionByZero,
     /// An order statistic lies in a range of several values.
     CoarseHistogram,
 }
@@ -68,6 +70,12 @@ pub(super) trait TermValues {
             Operation::Literal(ref value) => Some(cell_type.convert_value(value)),
             Operation::Arithmetic(operator, left, right) => {
                 let (left, right) = (self.evaluate_term(left)?, self.evaluate_term(right)?);
+                if operator == Operator::CheckedDivide
+                    && left != Cell::Null
+                    && right.to_float() == Some(0.0)
+                {
+                    return Err(TermError::DivisionByZero);
+                }
                 apply_operator(operator, &left, &right, cell_type)
             }
             Operation::Cast(operand, ref range) => {

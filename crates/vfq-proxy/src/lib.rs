@@ -3,6 +3,7 @@
 //! The proxy holds the analyst's key and one [`Session`], which verifies every answer. Its clients
 //! verify nothing, so it belongs on their machine. `docs/proxy.md` describes the behavior.
 
+mod blocking;
 mod console;
 mod listener;
 mod postgres;

@@ -10,9 +10,8 @@ mod scan_sql;
 
 pub use parser::{
     BoundSql, Dialect, LiteralRules, MAX_LITERALS, MAX_SQL_BYTES, Parameter, ParameterType,
-    PlaceholderComparison, SqlError, StatementTypes, Template, TextComparison,
-    check_floor_division, describe_query, has_abbreviated_year, parse_legacy_query, parse_query,
-    split_script, split_statements,
+    PlaceholderComparison, SqlError, StatementTypes, Template, TextComparison, describe_query,
+    has_abbreviated_year, parse_legacy_query, parse_query, split_script, split_statements,
 };
 pub use planner::{
     MAX_ANSWER_BYTES, PlannedQuery, PlanningError, check_plan, estimate_result_bytes,

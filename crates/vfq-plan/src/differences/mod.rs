@@ -139,7 +139,7 @@ impl Differences {
         let sum_index = self.sums.len();
         let product = match operator {
             Operator::Multiply => left.multiply_by(&right),
-            Operator::Divide => left.divide_by(&right),
+            Operator::Divide | Operator::CheckedDivide => left.divide_by(&right),
             Operator::Add => self.add_products([left, right], is_difference),
             Operator::Subtract => self.add_products(
                 [left, Product { constant: -right.constant, ..right }],

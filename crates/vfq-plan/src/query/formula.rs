@@ -61,6 +61,8 @@ pub enum Operator {
     Multiply,
     /// `/`, always in floating point.
     Divide,
+    /// Like `Divide`, but a divisor of 0 is an error, as in PostgreSQL.
+    CheckedDivide,
     /// Half of the sum. An exact result is rounded toward zero.
     Midpoint,
 }

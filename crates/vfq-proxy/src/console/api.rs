@@ -26,6 +26,7 @@ use super::answers::RetainedAnswer;
 use super::event::{Event, Outcome};
 use super::failure::ErrorView;
 use super::response::{HttpError, HttpResult, Response, build_json_response, stream_lines};
+use crate::blocking::run_blocking;
 
 /// The time that the verification of a file waits for the network's latest fraud proofs.
 const FRAUD_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -168,17 +169,6 @@ impl Console {
         retained.discredited = Some(report_discredited_owners(&retained.answer, &session.state()));
         retained.reset_owners = Some(retained.answer.list_reset_owners(&session.state()));
         Ok(retained)
-    }
-}
-
-pub(super) async fn run_blocking<T: Send + 'static>(
-    operation: impl FnOnce() -> T + Send + 'static,
-) -> T {
-    match tokio::task::spawn_blocking(operation).await {
-        Ok(value) => value,
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        // The runtime is shutting down, and is about to drop this task too.
-        Err(_) => std::future::pending().await,
     }
 }
 

@@ -25,12 +25,12 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::net::TcpStream;
 
 use self::answers::{AnswerStore, RetainedAnswer};
-use self::api::run_blocking;
 use self::assets::find_asset;
 use self::chart::render_chart;
 use self::guard::{check_origin, check_token};
 use self::response::{HttpError, HttpResult, build_json_response, build_response};
 use crate::Backend;
+use crate::blocking::run_blocking;
 
 /// The time in which a client must send a request's headers. It also closes idle connections.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);

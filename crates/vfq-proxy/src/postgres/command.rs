@@ -18,6 +18,8 @@ pub(super) enum Command {
     Select,
     /// A request for rows that the proxy has at hand.
     Show(ShowTarget),
+    /// A query of the system catalogs.
+    Catalog(CatalogQuery),
     /// A binary `COPY` of the query or the `SHOW` at these bytes of the statement.
     Copy(Range<usize>),
     /// A statement that returns no rows.
@@ -28,8 +30,6 @@ pub(super) enum Command {
 pub(super) enum ShowTarget {
     /// A setting or a listing.
     Name(String),
-    /// A query of the system catalogs.
-    Catalog(CatalogQuery),
     /// asyncpg's query of the types whose OIDs are in `$1`.
     ArrayTypes,
     /// A `SELECT` of one value, with which a driver or a pool probes or resets the connection.
@@ -113,7 +113,7 @@ impl Command {
                 && words.len() <= MAX_QUERY_TOKENS
                 && let Some(query) = CatalogQuery::parse(sql) =>
             {
-                return Ok(Self::Show(ShowTarget::Catalog(query)));
+                return Ok(Self::Catalog(query));
             }
             _ => return Ok(Self::Select),
         }))

@@ -233,14 +233,16 @@ impl<'a> Connection<'a> {
                         })
                     };
                     if self.pending_results.is_empty() {
-                        self.answer_group(&sqls, |_| None, locate_error).await?;
+                        self.answer_group(&sqls, locate_error).await?;
                     }
                     let result = self.take_result(&script[span.clone()])?;
                     self.queue_result(result)?;
                 }
-                Command::Show(target) => {
+                Command::Show(target) => self.queue_result(self.show_target(target)?)?,
+                Command::Catalog(query) => {
                     self.is_odbc |= script[span.clone()] == *ODBC_QUERY;
-                    self.queue_result(self.show_target(target)?)?;
+                    let result = self.query_catalogs(query, true).await?;
+                    self.queue_result(result)?;
                 }
                 Command::Copy(inner) => self.copy_statement(script, span.start, inner).await?,
                 Command::Session(command) => self.apply_command(command)?,

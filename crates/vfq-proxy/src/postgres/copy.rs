@@ -41,8 +41,9 @@ impl Connection<'_> {
         let (offset, sql) = (copy_offset + span.start, &script[copy_offset..][span.clone()]);
         let locate_error = |_, error| PostgresError::locate(error, script, |inner| offset + inner);
         let ResultSet { mut columns, rows } = match Command::parse(sql)? {
-            Command::Select => self.answer_queries(&[sql], |_| None, locate_error).await?.remove(0),
+            Command::Select => self.answer_queries(&[sql], locate_error).await?.remove(0),
             Command::Show(target) => self.show_target(&target)?,
+            Command::Catalog(query) => self.query_catalogs(&query, true).await?,
             Command::Copy(_) | Command::Session(_) => return Err(report_unsupported_copy()),
         };
         columns.iter_mut().for_each(|column| column.format = WireFormat::Binary);

@@ -6,6 +6,7 @@ use std::io;
 use pgwire::error::{ErrorInfo, PgWireError};
 use pgwire::messages::PgWireBackendMessage;
 use vfq_client::{AnswerError, ErrorKind, QueryError, SettingError};
+use vfq_plan::EvaluationError;
 use vfq_report::{Report, escape_for_terminal};
 use vfq_sql::{PlanningError, SqlError};
 
@@ -16,6 +17,7 @@ pub(super) enum SqlState {
     NotSupported,
     ChangedColumns,
     OutOfRange,
+    DivisionByZero,
     InvalidEncoding,
     InvalidValue,
     NoTransaction,
@@ -51,6 +53,7 @@ impl SqlState {
             Self::ProtocolViolation => "08P01",
             Self::NotSupported | Self::ChangedColumns => "0A000",
             Self::OutOfRange => "22003",
+            Self::DivisionByZero => "22012",
             Self::InvalidEncoding => "22021",
             Self::InvalidValue => "22023",
             Self::NoTransaction => "25P01",
@@ -115,6 +118,13 @@ impl From<QueryError> for PostgresError {
     fn from(error: QueryError) -> Self {
         let state = match (&error, error.kind()) {
             (QueryError::Planning(PlanningError::Disclosure(_)), _) => SqlState::Disclosure,
+            (
+                QueryError::InvalidRequest(AnswerError::Evaluation {
+                    error: EvaluationError::DivisionByZero,
+                    ..
+                }),
+                _,
+            ) => SqlState::DivisionByZero,
             (QueryError::InvalidRequest(AnswerError::Evaluation { .. }), _) => SqlState::OutOfRange,
             (QueryError::Planning(PlanningError::TooLarge { .. }), _)
             | (

@@ -1,6 +1,6 @@
 //! The extended query protocol: prepared statements, bound parameters and portals.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::vec;
@@ -48,6 +48,7 @@ pub(super) struct PreparedStatement {
     parameter_types: Vec<WireType>,
     /// The parameter types as the client sent them.
     declared_oids: Vec<u32>,
+    operand_names: BTreeSet<String>,
     comparisons: Vec<PlaceholderComparison>,
     /// Empty unless the client sends a number and a text as the same bytes.
     text_comparisons: Vec<TextComparison>,
@@ -68,16 +69,6 @@ pub(super) struct Portal {
 type BoundStatement = (Arc<PreparedStatement>, BoundSql);
 
 impl PreparedStatement {
-    /// Returns the text of `bound` in which only a parameter of an integer type is an integer.
-    fn build_typed_sql(&self, bound: &BoundSql) -> String {
-        use ScalarType::{Float4, Float8, Numeric};
-        bound.add_fractions(&self.template, |name| {
-            parse_parameter_number(name).is_some_and(|number| {
-                matches!(self.parameter_types[number - 1].scalar, Float4 | Float8 | Numeric)
-            })
-        })
-    }
-
     fn bind_parameters(&self, bind: &Bind) -> Result<BoundSql, PostgresError> {
         let mut values = decode_parameters(bind, &self.parameter_types)?;
         let is_untyped = |index: usize| {
@@ -88,6 +79,16 @@ impl PreparedStatement {
                 && let Some(shortest) = shorten_double(value)
             {
                 *value = shortest;
+            }
+        }
+        // The literal of a whole number needs a point, or it would make `/` an integer division.
+        for number in self.operand_names.iter().filter_map(|name| parse_parameter_number(name)) {
+            use ScalarType::{Float4, Float8, Numeric};
+            if !is_untyped(number - 1)
+                && matches!(self.parameter_types[number - 1].scalar, Float4 | Float8 | Numeric)
+                && let Parameter::Number(value) = &mut values[number - 1]
+            {
+                value.rescale(value.scale().max(1));
             }
         }
         for PlaceholderComparison { names, orderings } in &self.comparisons {
@@ -127,7 +128,8 @@ impl PreparedStatement {
 impl Connection<'_> {
     pub async fn prepare_statement(&mut self, parse: Parse) -> Result<(), PostgresError> {
         self.load_pinned_state().await?;
-        let statement = match self.build_statement(parse.query.clone(), parse.type_oids.clone()) {
+        let mut statement = match self.build_statement(parse.query.clone(), parse.type_oids.clone())
+        {
             // The statement may name an attribute that was announced after the last sync.
             Err(error) if error.state == SqlState::Syntax => {
                 let session = &self.server.backend.session;
@@ -136,8 +138,11 @@ impl Connection<'_> {
             }
             result => result?,
         };
+        if let Command::Catalog(query) = &statement.command {
+            statement.columns = self.query_catalogs(query, false).await?.columns;
+        }
         let limit = (MAX_PREPARED_STATEMENTS, "prepared statements");
-        insert_within_limit(&mut self.statements, parse.name, statement, limit)?;
+        insert_within_limit(&mut self.statements, parse.name, statement.into(), limit)?;
         self.transport.queue_message(Reply::ParseComplete(ParseComplete::new()));
         Ok(())
     }
@@ -158,7 +163,7 @@ impl Connection<'_> {
         state.get_pin().filter(|(_, pin)| pin.name == *name).map(|_| state)
     }
 
-    async fn wait_unless_canceled<F: Future>(
+    pub async fn wait_unless_canceled<F: Future>(
         &mut self,
         future: F,
     ) -> Result<F::Output, PostgresError> {
@@ -174,7 +179,7 @@ impl Connection<'_> {
         &self,
         source: String,
         mut declared_oids: Vec<u32>,
-    ) -> Result<Arc<PreparedStatement>, PostgresError> {
+    ) -> Result<PreparedStatement, PostgresError> {
         let spans = split_statements(&source)
             .map_err(|error| PostgresError::locate(error, &source, |offset| offset))?;
         if spans.len() > 1 {
@@ -202,9 +207,8 @@ impl Connection<'_> {
                 declared_oids = vec![WireType { scalar: ScalarType::Oid, is_array: true }.to_oid()];
                 (self.show_target(target)?.columns, Default::default())
             }
-            Command::Show(target @ ShowTarget::Catalog(_)) => {
-                (self.show_target(target)?.columns, Default::default())
-            }
+            // `prepare_statement` adds its columns.
+            Command::Catalog(_) => Default::default(),
             _ if template.list_names().next().is_some() => {
                 return Err(PostgresError::new(
                     SqlState::Syntax,
@@ -223,13 +227,14 @@ impl Connection<'_> {
         // RPostgreSQL declares no types. Neither does asyncpg, but it rejects a number for a text.
         let sends_untyped_numbers =
             self.is_odbc || declared_oids.is_empty() && !self.login.is_asyncpg;
-        Ok(Arc::new(PreparedStatement {
+        Ok(PreparedStatement {
             source,
             offset,
             template,
             command,
             parameter_types,
             declared_oids,
+            operand_names: description.operand_names,
             comparisons: description.comparisons,
             text_comparisons: if sends_untyped_numbers {
                 description.text_comparisons
@@ -238,7 +243,7 @@ impl Connection<'_> {
             },
             columns,
             is_misdescribed: AtomicBool::new(false),
-        }))
+        })
     }
 
     pub fn bind_portal(&mut self, bind: Bind) -> Result<(), PostgresError> {
@@ -305,12 +310,12 @@ impl Connection<'_> {
         let mut rows = match (rows.take(), &statement.command) {
             (Some(rows), _) => rows,
             (None, Command::Session(command)) => return self.apply_command(command),
-            (None, Command::Show(ShowTarget::Catalog(_))) => {
-                let Command::Show(target) = Command::parse(&bound.sql)? else {
+            (None, Command::Catalog(_)) => {
+                let Command::Catalog(query) = Command::parse(&bound.sql)? else {
                     let message = "the parameters make the query of the system catalogs too long";
                     return Err(PostgresError::new(SqlState::LimitExceeded, message));
                 };
-                let result = self.show_target(&target)?;
+                let result = self.query_catalogs(&query, true).await?;
                 // The names can differ, because a default name includes the bound values.
                 let get_type = |column: &Column| column.cell_type;
                 if !result.columns.iter().map(get_type).eq(columns.iter().map(get_type)) {
@@ -398,12 +403,9 @@ impl Connection<'_> {
             let map_offset = |offset| statement.offset + bound.find_template_offset(offset);
             PostgresError::locate(error, &statement.source, map_offset)
         };
-        let build_typed_sql =
-            |index: usize| Some(queries[index].0.build_typed_sql(&queries[index].1));
         let mut query_count = sqls.len();
         loop {
-            let result =
-                self.answer_group(&sqls[..query_count], build_typed_sql, locate_error).await;
+            let result = self.answer_group(&sqls[..query_count], locate_error).await;
             let exceeds_limit =
                 result.as_ref().is_err_and(|error| error.state == SqlState::LimitExceeded);
             if !exceeds_limit || self.login.is_jdbc || query_count == 1 {
@@ -437,9 +439,14 @@ impl Connection<'_> {
                     let name = parse.name.unwrap_or_default();
                     statements.remove(&name);
                     // A `SHOW` can depend on the group's answer.
-                    if !matches!(Command::parse(&parse.query), Ok(Command::Show(_))) {
-                        statements
-                            .insert(name, self.build_statement(parse.query, parse.type_oids)?);
+                    if !matches!(
+                        Command::parse(&parse.query),
+                        Ok(Command::Show(_) | Command::Catalog(_))
+                    ) {
+                        statements.insert(
+                            name,
+                            self.build_statement(parse.query, parse.type_oids)?.into(),
+                        );
                     }
                 }
                 Request::Bind(bind) => {

@@ -21,12 +21,10 @@ impl Connection<'_> {
     pub async fn answer_group(
         &mut self,
         sqls: &[&str],
-        build_typed_sql: impl Fn(usize) -> Option<String>,
         locate_error: impl Fn(usize, SqlError) -> PostgresError,
     ) -> Result<(), PostgresError> {
         let settings = self.settings().get_result_settings();
-        let results =
-            self.answer_queries(sqls, build_typed_sql, locate_error).await?.into_iter().zip(sqls);
+        let results = self.answer_queries(sqls, locate_error).await?.into_iter().zip(sqls);
         self.pending_results = VecDeque::from_iter(results.map(|(result, &sql)| PendingResult {
             sql: sql.to_owned(),
             settings: settings.clone(),

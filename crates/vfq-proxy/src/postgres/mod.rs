@@ -25,6 +25,7 @@ use tokio::net::TcpStream;
 use tokio::sync::broadcast;
 use tokio::time::timeout;
 
+use self::catalog::CatalogWorkers;
 use self::connection::Connection;
 use self::error::{PostgresError, SqlState, report_cancel};
 use self::transport::Transport;
@@ -43,11 +44,16 @@ type CancelKey = (i32, i32);
 pub(crate) struct PostgresServer {
     backend: Backend,
     cancellations: broadcast::Sender<CancelKey>,
+    catalog_workers: CatalogWorkers,
 }
 
 impl PostgresServer {
     pub fn new(backend: Backend) -> Self {
-        Self { backend, cancellations: broadcast::Sender::new(MAX_PENDING_CANCELLATIONS) }
+        Self {
+            backend,
+            cancellations: broadcast::Sender::new(MAX_PENDING_CANCELLATIONS),
+            catalog_workers: CatalogWorkers::default(),
+        }
     }
 
     pub async fn serve_connection(self: Arc<Self>, stream: TcpStream) {

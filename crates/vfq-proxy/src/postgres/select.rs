@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::watch;
 use vfq_client::{Answer, Assurance, QueryError};
 use vfq_report::{Report, build_refusal_reports, build_reports};
-use vfq_sql::{Dialect, SqlError, check_floor_division};
+use vfq_sql::{Dialect, SqlError};
 
 use super::connection::Connection;
 use super::error::{PostgresError, build_notice, build_warning, report_cancel};
@@ -18,11 +18,9 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Connection<'_> {
     /// Answers `sqls` at one checkpoint. `locate_error` converts an error in the one at an index.
-    /// If that one was prepared, `build_typed_sql` returns its text with whole floats as decimals.
     pub async fn answer_queries(
         &mut self,
         sqls: &[&str],
-        build_typed_sql: impl Fn(usize) -> Option<String>,
         locate_error: impl Fn(usize, SqlError) -> PostgresError,
     ) -> Result<Vec<ResultSet>, PostgresError> {
         let answer = match self.wait_for_answer(sqls).await? {
@@ -39,15 +37,6 @@ impl Connection<'_> {
             }
         };
         let schema = answer.summary().state.catalog().attributes();
-        // Only the answer has a schema in which every statement is known to be valid.
-        for (index, sql) in sqls.iter().enumerate() {
-            if let Err(error) = check_floor_division(sql, schema)
-                && build_typed_sql(index)
-                    .is_none_or(|typed_sql| check_floor_division(&typed_sql, schema).is_err())
-            {
-                return Err(locate_error(index, error));
-            }
-        }
         let mut reports = build_reports(&answer, self.settings().query.min_cell_count);
         if self.settings().sends_notices() {
             for report in &reports {

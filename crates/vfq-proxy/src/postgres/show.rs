@@ -1,5 +1,6 @@
 //! The results that the proxy gives without asking owners: settings, listings and the last answer.
 
+use tokio::time::timeout;
 use vfq_plan::table::CellType::{Boolean, Float, Integer, Text};
 use vfq_plan::table::{Cell, CellType};
 use vfq_report::Report;
@@ -7,7 +8,7 @@ use vfq_report::{
     IncludedOwners, Listing, list_attributes, list_owners, list_pins, list_table_columns,
 };
 
-use super::catalog::{CatalogContent, list_array_types};
+use super::catalog::{CatalogContent, CatalogQuery, list_array_types};
 use super::command::ShowTarget;
 use super::connection::Connection;
 use super::error::{PostgresError, SqlState};
@@ -42,13 +43,6 @@ impl Connection<'_> {
         let session = &self.server.backend.session;
         let name = match target {
             ShowTarget::Name(name) => name.as_str(),
-            ShowTarget::Catalog(query) => {
-                let columns = list_table_columns(&session.state()).into_iter();
-                return query.run_query(&CatalogContent {
-                    attributes: columns.map(|(attribute, _)| attribute).collect(),
-                    settings: self.settings().list_values(),
-                });
-            }
             ShowTarget::ArrayTypes => return Ok(list_array_types().into()),
             ShowTarget::Constant { name, value } => return Ok(build_scalar(name, value.clone())),
         };
@@ -78,6 +72,25 @@ impl Connection<'_> {
             }
             _ => build_scalar(name, Cell::text(self.settings().get_value(name)?)),
         })
+    }
+
+    /// Runs `query` until `statement_timeout`. Without `reads_rows`, the result has only columns.
+    pub async fn query_catalogs(
+        &mut self,
+        query: &CatalogQuery,
+        reads_rows: bool,
+    ) -> Result<ResultSet, PostgresError> {
+        let columns = list_table_columns(&self.server.backend.session.state()).into_iter();
+        let content = CatalogContent {
+            attributes: columns.map(|(attribute, _)| attribute).collect(),
+            settings: self.settings().list_values(),
+        };
+        let duration = self.settings().query.to_options()?.timeout;
+        let result = query.run_query(&self.server.catalog_workers, content, reads_rows);
+        self.wait_unless_canceled(timeout(duration, result)).await?.map_err(|_| {
+            let message = format!("the query has exceeded the statement_timeout of {duration:?}");
+            PostgresError::new(SqlState::Canceled, message)
+        })?
     }
 
     /// Returns the result of the last answer's statement `number`, counted from 1. Drivers such as

@@ -48,6 +48,7 @@ impl GroupScope<'_> {
             }
             ("quantile_cont", [Some(column), Some(fraction)]) => {
                 return self.resolve_interpolation(
+                    function,
                     column,
                     self.parse_quantile(fraction)?,
                     filter_index,
@@ -117,14 +118,17 @@ impl GroupScope<'_> {
 
     fn resolve_interpolation(
         &self,
+        function: &Function,
         syntax: &Expr,
         parts: u64,
         filter_index: Option<usize>,
     ) -> Translation<Term> {
         let has_value =
             Predicate::In(self.names.resolve_numeric_column(syntax)?, ValueSet::non_null());
-        let [below, above] = [Rank::Below(parts), Rank::Above(parts)]
-            .map(|rank| self.resolve_order_statistic(syntax, rank, filter_index));
+        let [below, above] = [Rank::Below(parts), Rank::Above(parts)].map(|rank| {
+            let neighbor = self.resolve_order_statistic(syntax, rank, filter_index)?;
+            self.convert_percentile_operand(function, neighbor)
+        });
         let filter = filter_index.map(|index| self.query.borrow().aggregate_filters[index].clone());
         let (neighbors, count) = (
             [below?, above?],

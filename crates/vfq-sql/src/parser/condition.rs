@@ -10,6 +10,7 @@ use vfq_core::predicate::{MAX_PREDICATE_DEPTH, Predicate};
 use vfq_core::value_set::ValueSet;
 use vfq_plan::query::{QueryColumn, Scalar};
 
+use super::Dialect;
 use super::call::Call;
 use super::error::{Diagnostic, Translation};
 use super::literal::{Literal, parse_number_cast};
@@ -181,6 +182,8 @@ pub(super) trait ConditionScope {
             Expr::In { .. } | Expr::Exists { .. } => self.translate_subquery(syntax, truth),
             Expr::Like { negated, any, expr, pattern, escape_char } => {
                 let escape = escape_char.as_deref().map(parse_escape).transpose()?;
+                let escape =
+                    escape.or((self.names().dialect == Dialect::PostgreSql).then_some('\\'));
                 let (build_test, is_match) = (|item| Test::Like(item, escape), truth != *negated);
                 match find_argument_of_all(pattern) {
                     _ if *any => {

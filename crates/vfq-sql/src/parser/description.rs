@@ -30,6 +30,8 @@ pub struct StatementTypes {
     pub has_variable_scale: bool,
     /// The placeholders whose type comes, at least once, from a context other than a cast.
     pub uncast_names: BTreeSet<String>,
+    /// The placeholders without a cast that are, at least once, an operand of a formula.
+    pub operand_names: BTreeSet<String>,
     /// The comparisons of two placeholders without a cast, which give neither a type.
     pub comparisons: Vec<PlaceholderComparison>,
     /// The comparisons of a placeholder without a cast and a text literal.
@@ -76,6 +78,7 @@ pub(super) struct ParameterTypes {
     /// Whether the statement has a cast to `NUMERIC` without a precision, or `ROUND(number, $1)`.
     pub has_variable_scale: Cell<bool>,
     pub uncast_names: RefCell<BTreeSet<String>>,
+    pub operand_names: RefCell<BTreeSet<String>>,
     pub comparisons: RefCell<Vec<PlaceholderComparison>>,
     pub text_comparisons: RefCell<Vec<TextComparison>>,
 }
@@ -89,6 +92,9 @@ impl ParameterTypes {
     pub fn record_operand(&self, syntax: &Expr) -> Option<Term> {
         let is_placeholder = matches!(strip_parentheses(syntax), Expr::Value(_))
             && self.record_type(syntax, CellType::Decimal { scale: 0 });
+        self.operand_names
+            .borrow_mut()
+            .extend(find_uncast_placeholder(syntax).filter(|_| is_placeholder));
         is_placeholder.then_some(Term::Constant { unscaled: 1, scale: self.operand_scale })
     }
 

@@ -8,7 +8,6 @@ use vfq_core::value::Value;
 use vfq_plan::query::{Formula, HavingColumn, Operation, Operator, Term};
 use vfq_plan::table::CellType;
 
-use super::Dialect;
 use super::call::Call;
 use super::condition::{ConditionScope, Test, is_condition};
 use super::description::find_placeholder;
@@ -21,14 +20,20 @@ pub(super) const TERM_FORMS: &str = "a GROUP BY expression, COUNT, SUM, AVG, MIN
     QUANTILE_DISC, QUANTILE_CONT, STDDEV or VARIANCE, or +, -, *, /, CAST, ROUND, NULLIF, COALESCE or CASE on those";
 /// The most digits of a decimal.
 const MAX_PRECISION: u8 = 38;
-/// The fractional digits of a double that is cast to `NUMERIC` in [`Dialect::PostgreSql`].
+/// The fractional digits of a double that is cast to `NUMERIC` in PostgreSQL's dialect.
 const POSTGRES_NUMERIC_SCALE: u8 = 18;
 
 impl GroupScope<'_> {
     pub fn resolve_literal(&self, syntax: &Expr, literal: &Literal) -> Translation<Term> {
         match *literal {
             Literal::Number(number) if syntax.to_string().contains(['e', 'E']) => {
-                self.add_formula(Operation::Cast(build_constant(number), 0..=0), CellType::Float)
+                let [number, one] = [number, 1.into()].map(build_constant);
+                // In PostgreSQL this is a `numeric`, like a quotient.
+                let operation = match self.is_postgres() {
+                    true => Operation::Arithmetic(Operator::Divide, number, one),
+                    false => Operation::Cast(number, 0..=0),
+                };
+                self.add_formula(operation, CellType::Float)
             }
             Literal::Number(number) => Ok(build_constant(number)),
             _ => {
@@ -66,6 +71,7 @@ impl GroupScope<'_> {
                     BinaryOperator::Plus => Operator::Add,
                     BinaryOperator::Minus => Operator::Subtract,
                     BinaryOperator::Multiply => Operator::Multiply,
+                    BinaryOperator::Divide if self.is_postgres() => Operator::CheckedDivide,
                     BinaryOperator::Divide => Operator::Divide,
                     _ => {
                         return Err(Diagnostic::at(
@@ -74,24 +80,14 @@ impl GroupScope<'_> {
                         ));
                     }
                 };
-                let resolve_right = if operator == Operator::Divide {
+                let resolve_right = if *op == BinaryOperator::Divide {
                     Self::resolve_divisor
                 } else {
                     Self::resolve_number
                 };
                 let operands = [self.resolve_number(left)?, resolve_right(self, right)?];
-                // This is SQLAlchemy's `a // 10`, which relies on PostgreSQL's truncation.
-                if operator == Operator::Divide
-                    && (self.names.is_from_sqlalchemy
-                        || matches!(**right, Expr::Cast { .. })
-                            && find_placeholder(right).is_some())
-                    && operands.map(|operand| self.get_cell_type(operand)) == [CellType::Integer; 2]
-                {
-                    return Err(Diagnostic::at(
-                        syntax,
-                        "integer division is not supported, and / keeps the fraction: cast the divisor \
-                         to NUMERIC or DOUBLE PRECISION",
-                    ));
+                if operator == Operator::CheckedDivide {
+                    self.check_division(syntax, operands)?;
                 }
                 self.add_arithmetic(syntax, operator, operands[0], operands[1])
             }
@@ -152,7 +148,17 @@ impl GroupScope<'_> {
             )),
         };
         let has_placeholder = digits.and_then(find_placeholder).is_some();
-        let (operand, digits) = (self.resolve_number(number)?, digits.map_or(Ok(0), parse_digits)?);
+        let operand = self.resolve_number(number)?;
+        if digits.is_none()
+            && self.is_postgres_double(operand)
+            && !self.is_postgres_numeric(operand)
+        {
+            // This cast rounds ties to even.
+            let whole = Operation::Cast(operand, i128::MIN..=i128::MAX);
+            let whole = self.add_formula(whole, CellType::Integer)?;
+            return self.add_formula(Operation::Cast(whole, 0..=0), CellType::Float);
+        }
+        let digits = digits.map_or(Ok(0), parse_digits)?;
         if let (Some(types), true) = (self.names.parameter_types, has_placeholder) {
             types.has_variable_scale.set(true);
         }
@@ -175,6 +181,15 @@ impl GroupScope<'_> {
         self.add_formula(Operation::RoundToSingle(term), CellType::Float)
     }
 
+    /// Returns whether an operator computes on `operands` in 32 bits. PostgreSQL does so only if
+    /// both have that type.
+    pub fn has_single_operands(&self, operands: [Term; 2]) -> bool {
+        match self.is_postgres() {
+            true => operands.into_iter().all(|operand| self.has_single_type([operand])),
+            false => self.has_single_type(operands),
+        }
+    }
+
     /// Returns whether the common type of `terms` is a 32-bit float: one is, and none is a double.
     pub fn has_single_type(&self, terms: impl IntoIterator<Item = Term>) -> bool {
         let is_single = |term| {
@@ -186,10 +201,6 @@ impl GroupScope<'_> {
             .filter(|&term| self.get_cell_type(term) == CellType::Float)
             .peekable();
         floats.peek().is_some() && floats.all(is_single)
-    }
-
-    fn is_postgres_double(&self, term: Term) -> bool {
-        self.names.dialect == Dialect::PostgreSql && self.get_cell_type(term) == CellType::Float
     }
 
     /// SQLAlchemy casts each divisor to `NUMERIC` by itself, which would round a double to 3 digits.
@@ -241,8 +252,7 @@ impl GroupScope<'_> {
         ) {
             let double = self.resolve_cast(syntax, operand, &DataType::DoublePrecision)?;
             // PostgreSQL's FLOAT has 64 bits, and DuckDB's 32.
-            let is_double = self.names.dialect == Dialect::PostgreSql
-                && matches!(data_type, DataType::Float(_));
+            let is_double = self.is_postgres() && matches!(data_type, DataType::Float(_));
             return if is_double { Ok(double) } else { self.round_to_single(double) };
         }
         let (cell_type, max) = parse_number_type(data_type).ok_or_else(|| {
@@ -265,7 +275,11 @@ impl GroupScope<'_> {
             _ => self.resolve_number(operand)?,
         };
         let is_unconstrained = self.is_unconstrained_numeric(data_type);
-        let operand = match cell_type.exact_scale().filter(|_| self.is_postgres_double(operand)) {
+        let is_rounded_as_decimal = match cell_type {
+            CellType::Integer => self.is_postgres_numeric(operand),
+            _ => self.is_postgres_double(operand),
+        };
+        let operand = match cell_type.exact_scale().filter(|_| is_rounded_as_decimal) {
             Some(scale) => {
                 let scale = if is_unconstrained { POSTGRES_NUMERIC_SCALE } else { scale };
                 self.add_decimal_cast(operand, scale)?
@@ -291,7 +305,7 @@ impl GroupScope<'_> {
         )
     }
 
-    /// Returns the double of which `term` is a cast to `NUMERIC` in [`Dialect::PostgreSql`].
+    /// Returns the double of which `term` is a cast to `NUMERIC` in PostgreSQL's dialect.
     fn find_cast_double(&self, term: Term) -> Option<Term> {
         let Term::Formula(index) = term else { return None };
         match self.query.borrow().formulas[index] {
@@ -326,7 +340,7 @@ impl GroupScope<'_> {
         }
         let types = [left, right].map(|operand| self.get_cell_type(operand));
         let cell_type = match (operator, unify_types(syntax, types.into_iter())?) {
-            (Operator::Divide, _) => CellType::Float,
+            (Operator::Divide | Operator::CheckedDivide, _) => CellType::Float,
             (Operator::Multiply, CellType::Decimal { .. }) => CellType::Decimal {
                 scale: types.into_iter().filter_map(CellType::exact_scale).sum(),
             },
@@ -338,7 +352,7 @@ impl GroupScope<'_> {
                 format!("the product has more than {MAX_PRECISION} fractional digits"),
             ));
         }
-        if self.has_single_type([left, right]) {
+        if self.has_single_operands([left, right]) {
             let operation = Operation::Arithmetic(
                 operator,
                 self.round_to_single(left)?,

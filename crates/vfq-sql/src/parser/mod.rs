@@ -17,6 +17,7 @@ mod owner_filter;
 mod parameters;
 mod patients;
 mod pattern;
+mod postgres;
 mod scalar;
 mod script;
 mod select;
@@ -52,13 +53,13 @@ const MAX_NESTING_DEPTH: usize = 200;
 /// More fractional digits than any attribute has.
 const FRACTIONAL_OPERAND_SCALE: u8 = 10;
 
-/// The database whose rounding a statement gets. A saved answer has the default.
+/// The database whose meaning a statement has. A saved answer has the default.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum Dialect {
     /// Quotients and averages are doubles, and a cast to `NUMERIC` keeps 3 of their digits.
     #[default]
     DuckDb,
-    /// Casts and `ROUND` treat quotients and averages as decimals.
+    /// A statement has PostgreSQL's result, or is refused. `docs/proxy.md` has the exceptions.
     PostgreSql,
 }
 
@@ -84,25 +85,6 @@ pub fn parse_legacy_query(
     translate_sql(sql, Scope { literal_rules, is_legacy: true, ..Scope::new(schema) })
 }
 
-/// Rejects a valid statement in which SQLAlchemy has written `a // b` as `a / b`.
-///
-/// Only the layout distinguishes that from a rate: SQLAlchemy writes the outputs on one line that
-/// ends with a space, aggregates in lowercase, and no line break before `GROUP BY` or `ORDER BY`.
-pub fn check_floor_division(sql: &str, schema: &[Attribute]) -> Result<(), SqlError> {
-    let contains_any = |texts: [&str; 2]| texts.iter().any(|text| sql.contains(text));
-    let is_from_sqlalchemy = (sql.split_once(" \nFROM "))
-        .is_some_and(|(outputs, _)| outputs.starts_with("SELECT ") && !outputs.contains('\n'))
-        && (contains_any(["count(", "sum("]) || !contains_any(["COUNT(", "SUM("]))
-        && !contains_any(["\nGROUP BY", "\nORDER BY"]);
-    if is_from_sqlalchemy && sql.contains(" / ") {
-        translate_sql(
-            sql,
-            Scope { is_from_sqlalchemy, dialect: Dialect::PostgreSql, ..Scope::new(schema) },
-        )?;
-    }
-    Ok(())
-}
-
 /// Returns the types of the outputs and placeholders of `sql` in [`Dialect::PostgreSql`]. It may
 /// still be invalid once bound.
 pub fn describe_query(sql: &str, schema: &[Attribute]) -> Result<StatementTypes, SqlError> {
@@ -117,6 +99,7 @@ pub fn describe_query(sql: &str, schema: &[Attribute]) -> Result<StatementTypes,
         let has_scaling = types.has_variable_scale.get();
         let (uncast_names, comparisons) = (types.uncast_names.take(), types.comparisons.take());
         let text_comparisons = types.text_comparisons.take();
+        let operand_names = types.operand_names.take();
         let parameter_types = types.into_map();
         let has_variable_scale = has_scaling && !parameter_types.is_empty();
         Ok(StatementTypes {
@@ -124,6 +107,7 @@ pub fn describe_query(sql: &str, schema: &[Attribute]) -> Result<StatementTypes,
             parameter_types,
             has_variable_scale,
             uncast_names,
+            operand_names,
             comparisons,
             text_comparisons,
         })

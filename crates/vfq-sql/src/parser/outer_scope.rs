@@ -203,6 +203,7 @@ impl<'a> OuterScope<'a> {
         is_distinct: bool,
     ) -> Translation<Term> {
         let (statistic, operand) = resolve_statistic(scope, function, &call, is_distinct)?;
+        let operand = scope.convert_percentile_operand(function, operand)?;
         let cell_type = match (statistic, scope.get_cell_type(operand)) {
             (Statistic::Count | Statistic::CountDistinct, _) => CellType::Integer,
             (Statistic::Sum | Statistic::Discrete(_), same)

@@ -20,7 +20,7 @@ enum Item<'a> {
     /// The input with this index, which `*` selects.
     Input(usize),
     /// An expression with its alias.
-    Expression(&'a Expr, Option<String>),
+    Expression(&'a Expr, Option<&'a ast::Ident>),
 }
 
 pub(super) fn translate_statement(
@@ -87,7 +87,7 @@ fn translate_selects(
             continue;
         }
         let (syntax, alias) = parse_item(item, tokens, &names)?;
-        names.aliases.extend(alias.clone().map(|name| Alias {
+        names.aliases.extend(alias.cloned().map(|name| Alias {
             name,
             output_index: items.len(),
             reads_column: true,
@@ -103,7 +103,8 @@ fn translate_selects(
                 Output { name: input_names[index].clone(), term: outer.add_input(index)? }
             }
             Item::Expression(syntax, alias) => {
-                let name = alias.unwrap_or_else(|| name_output(syntax, &input_names));
+                let name = alias
+                    .map_or_else(|| name_output(syntax, &input_names), |alias| alias.value.clone());
                 Output { name, term: scope.resolve_term(syntax)? }
             }
         };

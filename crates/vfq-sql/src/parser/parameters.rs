@@ -167,25 +167,6 @@ fn is_key_end(tokens: &[(Token, Range<usize>)], depth: usize) -> bool {
 }
 
 impl BoundSql {
-    /// Returns the text with `.0` after the whole number of each placeholder of `template` whose
-    /// name `is_fractional` selects.
-    pub fn add_fractions(
-        &self,
-        template: &Template,
-        is_fractional: impl Fn(&str) -> bool,
-    ) -> String {
-        let (mut sql, mut copied_end) = (String::new(), 0);
-        for ((span, _), name) in self.replacements.iter().zip(template.list_names()) {
-            let literal = self.sql[span.clone()].trim_end();
-            if is_fractional(name) && literal.trim_start().parse::<i128>().is_ok() {
-                let end = span.start + literal.len();
-                sql.extend([&self.sql[copied_end..end], ".0"]);
-                copied_end = end;
-            }
-        }
-        sql + &self.sql[copied_end..]
-    }
-
     /// Converts an `offset` in the text to one in the template.
     pub fn find_template_offset(&self, offset: usize) -> usize {
         match self.replacements.iter().rfind(|(literal, _)| literal.start <= offset) {

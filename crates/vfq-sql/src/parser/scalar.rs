@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use rust_decimal::Decimal;
 use sqlparser::ast::{
-    BinaryOperator, CastKind, CeilFloorKind, DataType, DateTimeField, Expr, Ident,
+    BinaryOperator, CastKind, CeilFloorKind, DataType, DateTimeField, ExactNumberInfo, Expr, Ident,
 };
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::ids::AttributeId;
@@ -23,8 +23,10 @@ use super::clauses::is_table_name;
 use super::date::{DATE_PART_NAMES, find_date_part, is_one_day};
 use super::description::ParameterTypes;
 use super::error::{Diagnostic, Translation};
-use super::literal::{Literal, scale_number};
+use super::formula::parse_number_type;
+use super::literal::{Literal, scale_number, split_cast};
 use super::patients::{KEY_USES, PatientScope};
+use super::postgres::{is_same_name, report_integer_division};
 use super::spelling::LiteralRules;
 use super::suggestion::describe_unknown_column;
 
@@ -33,7 +35,7 @@ const SCALAR_FORMS: &str = "a column, LEFT(code, n), DATE_TRUNC(unit, date), EXT
 
 /// The name of an output.
 pub(super) struct Alias {
-    pub name: String,
+    pub name: Ident,
     pub output_index: usize,
     /// Whether the output depends on a column.
     pub reads_column: bool,
@@ -53,15 +55,13 @@ pub(super) struct Scope<'a> {
     pub column_reference_count: Cell<usize>,
     /// The announced attributes whose names were resolved so far.
     pub announced_attributes: Rc<RefCell<BTreeSet<AttributeId>>>,
-    /// How quotients and averages are rounded.
+    /// The database whose meaning the statement has.
     pub dialect: Dialect,
     /// What literals mean.
     pub literal_rules: LiteralRules,
     /// Whether the statement comes from a saved answer before version 3, whose meaning must not
     /// change. docs/legacy-formats.md lists the differences.
     pub is_legacy: bool,
-    /// Whether SQLAlchemy wrote the statement, so that `/` on integers is meant to truncate.
-    pub is_from_sqlalchemy: bool,
     /// The literals that were compared with owner columns so far.
     pub owner_literals: Rc<RefCell<BTreeSet<OwnerLiteral>>>,
     /// Present only while a statement with placeholders is described.
@@ -82,7 +82,6 @@ impl<'a> Scope<'a> {
             announced_attributes: Rc::default(),
             literal_rules: LiteralRules::Normalized,
             is_legacy: false,
-            is_from_sqlalchemy: false,
             owner_literals: Rc::default(),
             parameter_types: None,
             patients: None,
@@ -91,8 +90,8 @@ impl<'a> Scope<'a> {
 
     /// Returns the scope of a `SELECT` around this one, whose table is called `table_name`.
     pub fn create_outer_scope(&self, table_name: &'a str) -> Self {
-        let Self { dialect, is_from_sqlalchemy, parameter_types, .. } = *self;
-        Self { table_name, dialect, is_from_sqlalchemy, parameter_types, ..Self::new(self.schema) }
+        let Self { dialect, parameter_types, .. } = *self;
+        Self { table_name, dialect, parameter_types, ..Self::new(self.schema) }
     }
 
     /// Returns the scope of another `SELECT` on `records` in the same statement.
@@ -176,7 +175,9 @@ impl<'a> Scope<'a> {
     /// Iterates over the aliases that `syntax` names, last first.
     pub fn list_aliases(&self, syntax: &Expr) -> impl Iterator<Item = &Alias> {
         self.aliases.iter().rev().filter(move |alias| {
-            matches!(strip_parentheses(syntax), Expr::Identifier(name) if alias.name.eq_ignore_ascii_case(&name.value))
+            let Expr::Identifier(name) = strip_parentheses(syntax) else { return false };
+            alias.name.value.eq_ignore_ascii_case(&name.value)
+                && (self.dialect == Dialect::DuckDb || is_same_name(&alias.name, name))
         })
     }
 
@@ -352,7 +353,22 @@ impl<'a> Scope<'a> {
             return Ok(None);
         };
         let parse_width = |syntax| self.parse_argument(syntax, CellType::Decimal { scale: 0 });
-        let width = match (parse_width(right)?, parse_width(factor)?) {
+        // PostgreSQL keeps the fraction after this cast, which SQLAlchemy adds to each divisor.
+        let cast_divisor = split_cast(right).filter(|(sign, _, data_type)| {
+            self.dialect == Dialect::PostgreSql
+                && sign.is_sign_positive()
+                && (matches!(
+                    data_type,
+                    DataType::Numeric(ExactNumberInfo::None)
+                        | DataType::Decimal(ExactNumberInfo::None)
+                ) || parse_number_type(data_type)
+                    .is_some_and(|number| number.0 == CellType::Float))
+        });
+        let divisor_syntax = cast_divisor.map_or(&**right, |cast| cast.1);
+        if let Some(types) = self.parameter_types {
+            types.record_operand(right);
+        }
+        let width = match (parse_width(divisor_syntax)?, parse_width(factor)?) {
             (Some(Literal::Number(divisor)), Some(Literal::Number(factor)))
                 if divisor == factor =>
             {
@@ -375,6 +391,15 @@ impl<'a> Scope<'a> {
                     "width {width} is not a positive multiple of {unit} within the range of numbers"
                 ),
             ));
+        }
+        // PostgreSQL would put -9 in the bucket 0, not -10.
+        if self.dialect == Dialect::PostgreSql
+            && matches!(value_type, ValueType::Integer { min: ..0, .. })
+            && level != Level::Exact
+            && width.scale() == 0
+            && cast_divisor.is_none()
+        {
+            return Err(report_integer_division(expr));
         }
         Ok(Some(Scalar::new(column, level)))
     }

@@ -22,7 +22,7 @@ use super::term::{GroupScope, build_constant, intern_item};
 /// One output, before the groups are known.
 struct Item<'a> {
     syntax: &'a Expr,
-    alias: Option<String>,
+    alias: Option<&'a Ident>,
     /// The output, if it is a function of one row.
     expression: Option<GroupExpression>,
     /// Whether the text of `expression` depends on a column.
@@ -57,7 +57,7 @@ pub(super) fn translate_query(
                            a column: rename the alias";
             return Err(Diagnostic::at(syntax, message));
         }
-        let name = alias.unwrap_or_else(|| derive_heading(syntax));
+        let name = alias.map_or_else(|| derive_heading(syntax), |alias| alias.value.clone());
         scope.query.borrow_mut().outputs.push(Output { name, term });
     }
     let having = (select.having.as_ref())
@@ -110,7 +110,7 @@ pub(super) fn parse_item<'a>(
     item: &'a SelectItem,
     tokens: &[TokenWithSpan],
     names: &Scope,
-) -> Translation<(&'a Expr, Option<String>)> {
+) -> Translation<(&'a Expr, Option<&'a Ident>)> {
     match item {
         SelectItem::UnnamedExpr(expr) => Ok((expr, None)),
         SelectItem::ExprWithAlias { alias, .. }
@@ -119,7 +119,7 @@ pub(super) fn parse_item<'a>(
             let message = "the operator ISNULL is not supported: write IS NULL";
             Err(Diagnostic::with_span(alias.span, message))
         }
-        SelectItem::ExprWithAlias { expr, alias } => Ok((expr, Some(alias.value.clone()))),
+        SelectItem::ExprWithAlias { expr, alias } => Ok((expr, Some(alias))),
         _ => {
             let message =
                 format!("row selection (SELECT {item}) is not supported: select an aggregate");
@@ -143,7 +143,7 @@ fn list_items<'a>(
             result => result.ok(),
         };
         let reads_column = names.column_reference_count.get() > previous_reference_count;
-        names.aliases.extend(alias.clone().map(|name| Alias {
+        names.aliases.extend(alias.cloned().map(|name| Alias {
             name,
             output_index,
             reads_column,
@@ -198,11 +198,12 @@ fn translate_order(order_by: &ast::OrderBy, scope: &GroupScope) -> Translation<V
         || Diagnostic::unsupported(order_by, "ORDER BY with ASC, DESC, NULLS FIRST or NULLS LAST");
     let build_key = |term, options: &OrderByOptions| match options.sort {
         Some(OrderBySort::Using(_)) => Err(reject_order()),
-        _ => Ok(SortKey {
-            term,
-            is_descending: options.sort == Some(OrderBySort::Desc),
-            has_nulls_first: options.nulls_first == Some(true),
-        }),
+        _ => {
+            let is_descending = options.sort == Some(OrderBySort::Desc);
+            let has_nulls_first =
+                options.nulls_first.unwrap_or(is_descending && scope.is_postgres());
+            Ok(SortKey { term, is_descending, has_nulls_first })
+        }
     };
     match &order_by.kind {
         OrderByKind::All(options) => outputs.iter().map(|&term| build_key(term, options)).collect(),

@@ -311,8 +311,14 @@ impl<'a> GroupScope<'a> {
                     _ => self.resolve_term(other)?,
                 };
                 unify_types(other, [left, right].into_iter().map(|term| self.get_cell_type(term)))?;
-                if self.has_single_type([left, right]) {
+                if self.has_single_operands([left, right]) {
                     (left, right) = (self.round_to_single(left)?, self.round_to_single(right)?);
+                } else if [left, right]
+                    .iter()
+                    .all(|&term| !self.is_postgres_double(term) || self.is_postgres_numeric(term))
+                {
+                    (left, right) =
+                        (self.round_compared_term(left)?, self.round_compared_term(right)?);
                 }
                 (
                     right,

@@ -136,10 +136,15 @@ fn decimal_that_is_cast_to_numeric_keeps_every_digit() {
 }
 
 #[test]
-fn rejects_floor_division_beside_an_uppercase_aggregate() {
-    let sql = "SELECT count(*) / count(age) AS n \nFROM records \nHAVING COUNT(*) > 1";
-    let error = vfq_sql::check_floor_division(sql, &build_base_schema()).unwrap_err();
-    assert!(error.message.contains("integer division"), "{}", error.message);
+fn postgres_dialect_rejects_integer_division_in_any_layout() {
+    for sql in [
+        "SELECT count(*) / count(age) AS n \nFROM records \nHAVING COUNT(*) > 1",
+        "SELECT COUNT(*)/2 FROM records",
+    ] {
+        let error =
+            vfq_sql::Dialect::PostgreSql.parse_query(sql, &build_base_schema()).unwrap_err();
+        assert!(error.message.contains("integer division"), "{}", error.message);
+    }
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use regex_lite::Regex;
+use regex_lite::RegexBuilder;
 use rusqlite::config::DbConfig;
 use rusqlite::functions::FunctionFlags;
 use rusqlite::limits::Limit;
@@ -15,8 +15,14 @@ use crate::postgres::results::{NUMERIC_PRECISION, encode_numeric_modifier};
 use crate::postgres::settings::parse_flag;
 use crate::postgres::types::{ScalarType, WireType};
 
-/// The most instructions of SQLite's virtual machine in one query, which take about 50 ms.
-const MAX_INSTRUCTIONS: i32 = 5_000_000;
+/// The most memory of all queries that run at once. One of a tool needs under 1 MiB.
+pub(super) const MAX_HEAP_BYTES: usize = 32 << 20;
+/// The most instructions to which a query compiles. SQLite can only be interrupted at a jump.
+pub(super) const MAX_PROGRAM_INSTRUCTIONS: i32 = 25_000;
+/// The most memory of a compiled regular expression. The time of a match is proportional to it.
+const MAX_REGEX_BYTES: usize = 32 << 10;
+/// The longest pattern of `LIKE`.
+const MAX_PATTERN_BYTES: i32 = 256;
 /// The longest text in a query.
 const MAX_TEXT_BYTES: i32 = 4_096;
 /// The OIDs of `records`, which `schema.sql` repeats, and of the catalogs that describe it.
@@ -36,7 +42,10 @@ pub struct CatalogContent {
 pub(super) fn create_database(
     CatalogContent { attributes, settings }: &CatalogContent,
 ) -> Result<Connection> {
-    let mut database = Connection::open_in_memory()?;
+    let database = Connection::open_in_memory()?;
+    database.pragma_update(None, "hard_heap_limit", MAX_HEAP_BYTES as i64)?;
+    // A sort must count toward that limit, instead of filling a disk.
+    database.pragma_update(None, "temp_store", "MEMORY")?;
     database.execute_batch(include_str!("schema.sql"))?;
     insert_types(&database)?;
     insert_columns(&database, attributes)?;
@@ -44,11 +53,25 @@ pub(super) fn create_database(
         database.execute("INSERT INTO pg_settings VALUES (?, ?)", [name, value])?;
     }
     define_functions(&database, attributes.iter().map(describe_attribute).collect())?;
+    let settings = settings.clone();
+    database.create_scalar_function(
+        "current_setting",
+        1,
+        FunctionFlags::default(),
+        move |call| {
+            let Some(name) = call.get::<Option<String>>(0)? else { return Ok(None) };
+            let value = settings.get(&name.to_ascii_lowercase()).cloned();
+            value
+                .map(Some)
+                .ok_or_else(|| Error::UserFunctionError(format!("unknown setting {name}").into()))
+        },
+    )?;
     database.execute_batch("PRAGMA case_sensitive_like = ON; PRAGMA query_only = ON")?;
     // Otherwise the name of an unknown column in double quotes is a text.
     database.set_db_config(DbConfig::SQLITE_DBCONFIG_DQS_DML, false)?;
     database.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_TEXT_BYTES)?;
-    database.progress_handler(MAX_INSTRUCTIONS, Some(|| true))?;
+    database.set_limit(Limit::SQLITE_LIMIT_LIKE_PATTERN_LENGTH, MAX_PATTERN_BYTES)?;
+    database.set_limit(Limit::SQLITE_LIMIT_VDBE_OP, MAX_PROGRAM_INSTRUCTIONS)?;
     Ok(database)
 }
 
@@ -103,6 +126,7 @@ fn define_functions(database: &Connection, descriptions: Vec<String>) -> Result<
         ("pg_encoding_to_char", Value::Text("UTF8".to_owned())),
         // There are no defaults, privileges or options, and the rows are elsewhere.
         ("pg_get_expr array_to_string obj_description pg_table_size pg_size_pretty", Value::Null),
+        ("pg_get_constraintdef", Value::Null),
     ] {
         for name in names.split(' ') {
             let value = value.clone();
@@ -137,10 +161,18 @@ fn define_functions(database: &Connection, descriptions: Vec<String>) -> Result<
         let word = words.find(|word| parse_flag(word) == Some(number == 1));
         Ok(word.unwrap_or_else(|| if number == 1 { "~" } else { "" }.to_owned()).into())
     })?;
+    // SQLite's quotient for a divisor of 0 is NULL.
+    database.create_scalar_function("check_divisor", 1, flags, |call| match call.get(0)? {
+        Value::Integer(0) | Value::Real(0.0) => {
+            Err(Error::UserFunctionError("division by zero".into()))
+        }
+        divisor => Ok(divisor),
+    })?;
     database.create_scalar_function("regexp", 2, flags, |call| {
         let [pattern, text] = [call.get::<Option<String>>(0)?, call.get(1)?];
         let Some((pattern, text)) = pattern.zip(text) else { return Ok(None) };
-        let regex = Regex::new(&pattern).map_err(|error| Error::UserFunctionError(error.into()))?;
+        let regex = RegexBuilder::new(&pattern).size_limit(MAX_REGEX_BYTES).build();
+        let regex = regex.map_err(|error| Error::UserFunctionError(error.into()))?;
         Ok(Some(regex.is_match(&text)))
     })
 }

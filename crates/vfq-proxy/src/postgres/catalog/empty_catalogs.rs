@@ -12,7 +12,7 @@ use super::syntax::{get_base_name, parse_expression};
 
 /// The catalogs of objects that the proxy never has. Their queries use much of PostgreSQL's SQL.
 const EMPTY_CATALOGS: &str = "pg_collation pg_constraint pg_depend pg_enum pg_foreign_table pg_index \
-    pg_indexes pg_inherits pg_matviews pg_policy pg_publication pg_rewrite pg_sequence \
+    pg_indexes pg_inherits pg_matviews pg_opclass pg_policy pg_publication pg_rewrite pg_sequence \
     pg_statistic_ext pg_trigger pg_views key_column_usage table_constraints views";
 
 /// Replaces each `SELECT` that needs a row of an empty catalog by one with the same result and

@@ -8,72 +8,63 @@ mod empty_catalogs;
 mod literals;
 mod syntax;
 mod translation;
+mod workers;
 
 use std::ops::ControlFlow;
 
+use rusqlite::Connection;
 use rusqlite::types::ValueRef;
-use sqlparser::ast::{Statement, visit_relations};
+use sqlparser::ast::{Query, Statement, visit_relations};
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
 use vfq_plan::table::{Cell, CellType};
 
 pub(super) use self::array_types::list_array_types;
 pub(super) use self::database::CatalogContent;
-use self::database::create_database;
 use self::syntax::get_base_name;
 use self::translation::{infer_output_types, translate_query};
-use super::error::{PostgresError, SqlState};
+pub(super) use self::workers::CatalogWorkers;
+use super::error::PostgresError;
 use super::results::{Column, ResultSet};
 
 /// The most tokens of a query, apart from white space. Those of tools have under 1,000.
 pub(super) const MAX_QUERY_TOKENS: usize = 2_000;
 /// The most rows of a result.
 const MAX_ROWS: usize = 10_000;
+/// The most memory of a result.
+const MAX_RESULT_BYTES: usize = 4 << 20;
 
-/// A query that reads only system catalogs, in SQLite's dialect.
+/// A query that reads only system catalogs.
 #[derive(Debug, Clone, PartialEq)]
-pub(super) struct CatalogQuery {
-    sql: String,
-    output_types: Vec<Option<CellType>>,
-}
+pub(super) struct CatalogQuery(String);
 
 impl CatalogQuery {
     /// Returns `None` if `sql` is no query, or names the table `records`.
     pub fn parse(sql: &str) -> Option<Self> {
-        let Statement::Query(mut query) =
-            Parser::parse_sql(&PostgreSqlDialect {}, sql).ok()?.pop()?
-        else {
-            return None;
-        };
-        let search = visit_relations(&query, |name| match get_base_name(name).as_str() {
-            "records" => ControlFlow::Break(()),
-            _ => ControlFlow::Continue(()),
-        });
-        search.is_continue().then(|| {
-            translate_query(&mut query);
-            Self { sql: query.to_string(), output_types: infer_output_types(&query) }
-        })
+        let search =
+            visit_relations(&parse_query(sql)?, |name| match get_base_name(name).as_str() {
+                "records" => ControlFlow::Break(()),
+                _ => ControlFlow::Continue(()),
+            });
+        search.is_continue().then(|| Self(sql.to_owned()))
     }
 
-    /// Runs the query. Its placeholders are NULL.
-    pub fn run_query(&self, content: &CatalogContent) -> Result<ResultSet, PostgresError> {
-        self.read_rows(content).map_err(|error| {
-            let reason = match error {
-                rusqlite::Error::SqlInputError { msg, .. } => msg,
-                other => other.to_string(),
-            };
-            let message = format!(
-                "the system catalogs describe only the table records and its columns, and cannot \
-                 answer this query: {reason:.200}"
-            );
-            PostgresError::new(SqlState::NotSupported, message)
-        })
+    /// Runs the query, whose placeholders are NULL. Without `reads_rows`, it only finds the columns.
+    pub async fn run_query(
+        &self,
+        workers: &CatalogWorkers,
+        content: CatalogContent,
+        reads_rows: bool,
+    ) -> Result<ResultSet, PostgresError> {
+        let query = self.clone();
+        workers.run_operation(content, move |database| query.read_rows(database, reads_rows)).await
     }
 
-    fn read_rows(&self, content: &CatalogContent) -> rusqlite::Result<ResultSet> {
-        let database = create_database(content)?;
-        let mut statement = database.prepare(&self.sql)?;
-        let mut inferred_types = self.output_types.iter().copied();
+    fn read_rows(&self, database: &Connection, reads_rows: bool) -> rusqlite::Result<ResultSet> {
+        let mut query = parse_query(&self.0).expect("`parse` has accepted the text");
+        translate_query(&mut query);
+        let mut statement = database.prepare(&query.to_string())?;
+        let mut inferred_types = infer_output_types(&query).into_iter();
         let columns = Vec::from_iter(statement.columns().map(|column| {
             let cell_type = match (inferred_types.next().flatten(), column.decl_type()) {
                 (Some(cell_type), _) => cell_type,
@@ -96,13 +87,26 @@ impl CatalogQuery {
             });
             cells.collect()
         });
-        let rows: Vec<_> = rows.take(MAX_ROWS + 1).collect::<Result<_, _>>()?;
-        match rows.len() {
-            0..=MAX_ROWS => Ok(ResultSet { columns, rows }),
-            _ => Err(rusqlite::Error::UserFunctionError(
-                format!("the result has over {MAX_ROWS} rows").into(),
-            )),
+        let (mut result_rows, mut byte_count) = (Vec::new(), 0);
+        for row in rows.take(if reads_rows { usize::MAX } else { 0 }) {
+            let row: Vec<Cell> = row?;
+            byte_count += size_of_val(&row[..]);
+            byte_count += row.iter().map(|cell| cell.to_string().len()).sum::<usize>();
+            result_rows.push(row);
+            if result_rows.len() > MAX_ROWS || byte_count > MAX_RESULT_BYTES {
+                let reason =
+                    format!("the result has over {MAX_ROWS} rows or {MAX_RESULT_BYTES} bytes");
+                return Err(rusqlite::Error::UserFunctionError(reason.into()));
+            }
         }
+        Ok(ResultSet { columns, rows: result_rows })
+    }
+}
+
+fn parse_query(sql: &str) -> Option<Box<Query>> {
+    match Parser::parse_sql(&PostgreSqlDialect {}, sql).ok()?.pop()? {
+        Statement::Query(query) => Some(query),
+        _ => None,
     }
 }
 
@@ -115,7 +119,9 @@ mod tests {
     fn fetch_rows(sql: &str) -> Result<Vec<String>, PostgresError> {
         let content =
             CatalogContent { attributes: build_base_schema(), settings: Default::default() };
-        let result = CatalogQuery::parse(sql).unwrap().run_query(&content)?;
+        let (query, workers) = (CatalogQuery::parse(sql).unwrap(), CatalogWorkers::default());
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let result = runtime.block_on(query.run_query(&workers, content, true))?;
         let format_row =
             |row: &Vec<Cell>| Vec::from_iter(row.iter().map(Cell::to_string)).join(",");
         Ok(result.rows.iter().map(format_row).collect())
@@ -176,6 +182,15 @@ mod tests {
     }
 
     #[test]
+    fn sorts_null_as_the_greatest_value() {
+        for (direction, expected) in [("", "pg_catalog"), ("DESC", "public")] {
+            let sql =
+                format!("SELECT nspname FROM pg_namespace ORDER BY nullif(oid, 2200) {direction}");
+            assert_eq!(fetch_rows(&sql).unwrap()[0], expected);
+        }
+    }
+
+    #[test]
     fn refuses_what_it_cannot_answer() {
         for (sql, expected) in [
             ("SELECT 1 FROM pg_class WHERE relowner = 'vfq'::regrole", "to_regrole"),
@@ -185,9 +200,12 @@ mod tests {
             (
                 "WITH RECURSIVE t(n) AS (SELECT oid FROM pg_class UNION ALL SELECT n FROM t) \
                  SELECT count(*) FROM t",
-                "interrupted",
+                "5000000 instructions",
             ),
             ("SELECT 1 FROM pg_type a, pg_type b, pg_type c, pg_type d", "over 10000 rows"),
+            ("SELECT printf('%4000s', 1) FROM pg_type a, pg_type b, pg_type c", "4194304 bytes"),
+            ("SELECT oid / (oid - 16384) FROM pg_class", "division by zero"),
+            ("SELECT relname ~ '(a{1,100}){1,1000}b' FROM pg_class", "size limit"),
         ] {
             let message = fetch_rows(sql).unwrap_err().message;
             assert!(message.contains(expected), "{sql}: {message}");

@@ -42,6 +42,9 @@ CREATE TABLE pg_catalog.pg_settings (name TEXT, setting TEXT);
 -- These have no rows, but are the optional side of joins.
 CREATE TABLE pg_catalog.pg_am (oid INTEGER, amname TEXT);
 CREATE TABLE pg_catalog.pg_attrdef (oid INTEGER, adrelid INTEGER, adnum INTEGER, adbin TEXT);
+CREATE TABLE pg_catalog.pg_collation (oid INTEGER, collname TEXT, collnamespace INTEGER);
+CREATE TABLE pg_catalog.pg_constraint (oid INTEGER, conname TEXT, contype TEXT, conrelid INTEGER, confrelid INTEGER);
+CREATE TABLE pg_catalog.pg_tablespace (oid INTEGER, spcname TEXT);
 
 CREATE TABLE pg_catalog.pg_tables (
   schemaname TEXT DEFAULT 'public', tablename TEXT DEFAULT 'records', tableowner TEXT DEFAULT 'vfq', tablespace TEXT,

@@ -4,8 +4,8 @@ use std::convert::Infallible;
 use std::ops::ControlFlow;
 
 use sqlparser::ast::{
-    BinaryOperator, Expr, Ident, ObjectName, Query, SelectItem, SetExpr, UnaryOperator, Value,
-    VisitMut, VisitorMut,
+    BinaryOperator, Expr, Ident, ObjectName, OrderByExpr, OrderBySort, Query, SelectItem, SetExpr,
+    UnaryOperator, Value, VisitMut, VisitorMut,
 };
 use vfq_plan::table::CellType;
 
@@ -66,6 +66,12 @@ impl VisitorMut for Translator {
         if simplify_empty_selects(&mut query.body) {
             query.order_by = None;
         }
+        ControlFlow::Continue(())
+    }
+
+    /// NULL is the least value in SQLite, and the greatest in PostgreSQL.
+    fn pre_visit_order_by_expr(&mut self, key: &mut OrderByExpr) -> ControlFlow<Infallible> {
+        key.options.nulls_first.get_or_insert(key.options.sort == Some(OrderBySort::Desc));
         ControlFlow::Continue(())
     }
 
@@ -133,6 +139,7 @@ fn translate_expression(expr: &mut Expr) -> Option<Expr> {
             };
             let negation = if name.starts_with('!') { "NOT" } else { "" };
             match name.trim_start_matches('!') {
+                "/" | "%" => format!("{left} {name} check_divisor({right})"),
                 "~" => format!("({negation} regexp({right}, {left}))"),
                 "~*" => format!("({negation} regexp('(?i)' || {right}, {left}))"),
                 _ => return None,

@@ -283,7 +283,7 @@ impl<'a> Scope<'a> {
                     && matches!(self.find_column(key), Ok(None))
             };
             let mut aliased =
-                items().flatten().filter(|item| item.1.as_deref().is_some_and(is_alias));
+                items().flatten().filter(|item| item.1.is_some_and(|alias| is_alias(&alias.value)));
             Ok(aliased.next_back().map_or(key, |item| item.0))
         };
         match &select.group_by {
@@ -438,7 +438,7 @@ impl<'a> Scope<'a> {
                     "a column of the subquery's own table",
                 ));
             }
-            let name = alias.unwrap_or_else(|| derive_heading(syntax));
+            let name = alias.map_or_else(|| derive_heading(syntax), |alias| alias.value.clone());
             columns.push(NamedColumn::new(&name, self.resolve_output(syntax)?));
         }
         Ok(columns)
