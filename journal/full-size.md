@@ -149,3 +149,8 @@ The client's assessment of late owners took a fifth of the analysts' machines. *
   Refusals probably waited behind results, on the coordinators' links and the generators' cores. The smaller runs of [request deadlines](request-deadlines.md) had no failure.
 
 These clusters used 853 core-hours.
+
+## Thirteenth question
+
+Where do statements wait when the coordinators are the bottleneck, so that they fail instead of being refused? Only separate machines have network interfaces that can saturate.
+Four coordinators with 1,000 owners have the load that each of 16 has with 4,000, so 176 cores suffice.
