@@ -154,3 +154,18 @@ These clusters used 853 core-hours.
 
 Where do statements wait when the coordinators are the bottleneck, so that they fail instead of being refused? Only separate machines have network interfaces that can saturate.
 Four coordinators with 1,000 owners have the load that each of 16 has with 4,000, so 176 cores suffice.
+
+**Answer,** for commit `bcd5934c`. They wait on the generators. With four generators at 1,200 a second, all 748 failures were on one that lost half of its time to its host. With eight, nothing failed:
+
+| Bottleneck | Offered a second | Answered, after the first 5 s | Refusals' p50; p99 for a full queue |
+| --- | --- | --- | --- |
+| Owners | 2,300 | 806 to 847 | 101; 1,081 ms |
+| Coordinators' links, at 800 Mbit/s | 1,100 to 1,700 | 492 to 757 | 157; 2,002 ms |
+| Coordinators, on one core | 1,100 to 1,700 | 691 to 818 | 105; 521 ms |
+
+The slowest refusals are those of the first seconds. The median was normal within 5 s of the load's end, but statements with row proofs stayed slow for over 10 s: 84 simulated owners share 8 cores.
+With 30 to 100 patient statements a second beside 270 others, those machines were saturated, and 12% were refused. None failed, and no process exited.
+
+## Fourteenth question
+
+Does that hold with 4,000 owners and enough generators, and what does a third coordinator for each owner cost the main job? The 82 machines and eight more generators switch between two and three under the same load.

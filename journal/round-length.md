@@ -70,8 +70,8 @@ came at 174 ms with rounds of 25 ms, against 131. The slowest machine decides, a
 
 The window of admission is a throughput times the latency that a lane may have. When the [allowance](slow-parties.md#delay-that-does-not-depend-on-the-load)
 raised that latency, the window followed only the cost in flight. That was small, because no lane starts behind two late ones. The waiting
-requests then did not fit, the allowance expired, and each late lane shrank the window. Now the window grows in proportion to the allowance
-if a lane's latency exceeds the previous one's by a whole permitted latency. A queue grows more gradually.
+requests then did not fit, the allowance expired, and each late lane shrank the window. So the window grew in proportion to the allowance
+if a lane's latency exceeded the previous one's by a whole permitted latency. A queue grows more gradually.
 
 Of 3,000 statements at 30% of the capacity, the model refused these, as a mean over three times of onset:
 
@@ -84,6 +84,6 @@ Of 3,000 statements at 30% of the capacity, the model refused these, as a mean o
 | The window grows with each lane's allowance | 0 | 0 | 0 | 2,222 | The model's pass, but the window compounds to its maximum |
 | It grows with the increase of the allowance | 0 | 0 | 327 | 2,222 | Under true overload with lagging owners, goodput fell to 61% |
 | It grows after a jump of half a permitted latency | 0 | 0 | 911 | 2,222 | That test fails too |
-| **It grows after a jump of a whole one** | 0 | 0 | 911 | 2,222 | Pass |
+| It grows after a jump of a whole one | 0 | 0 | 911 | 2,222 | Pass |
 
-A sudden delay of every lane by 0.5 s or more is still taken for overload. So, at some times of onset, is a random one of 0 to 500 ms.
+That last rule still took 0.5 s or more for overload, and has been [replaced](bugs/sudden-delay-causes-refusals.md).

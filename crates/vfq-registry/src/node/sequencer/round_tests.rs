@@ -296,11 +296,32 @@ fn delay_that_does_not_depend_on_the_load_causes_no_refusal() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a sudden delay is taken for overload")]
-fn known_issue_sudden_delay_of_700_ms_causes_no_refusal() {
-    let owners = Owners { delay_ms: (11_000, 700..701), ..Owners::new(1_000) };
+fn sudden_delay_of_up_to_a_second_causes_no_refusal() {
+    for delay_ms in [300..600, 700..701, 1_000..1_001, 600..1_200] {
+        for start_ms in [11_000, 11_130, 11_370] {
+            let owners = Owners { delay_ms: (start_ms, delay_ms.clone()), ..Owners::new(1_000) };
+            let totals = owners.run_load(spread_over_analysts(300));
+            assert!(totals.refused_counts.is_empty(), "{delay_ms:?} from {start_ms}");
+        }
+    }
+}
+
+#[test]
+fn pause_before_an_overload_leaves_no_longer_queue() {
+    let (peak, excess) = (spread_over_analysts(300), spread_over_analysts(2_000));
+    let [plain, paused] = [0..0, 1_000..2_000].map(|pause_ms| {
+        let owners = Owners { pause_ms, ..Owners::new(1_000) };
+        owners.run_load(|now_ms| if now_ms < 1_500 { peak(now_ms) } else { excess(now_ms) })
+    });
+    assert!(paused.max_latency_ms <= plain.max_latency_ms + 50, "{}", paused.max_latency_ms);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a varying delay is taken for overload")]
+fn known_issue_varying_delay_causes_no_refusal() {
+    let owners = Owners { delay_ms: (11_130, 0..500), ..Owners::new(1_000) };
     let totals = owners.run_load(spread_over_analysts(300));
-    assert!(totals.refused_counts.is_empty(), "known issue: a sudden delay is taken for overload");
+    assert!(totals.refused_counts.is_empty(), "known issue: a varying delay is taken for overload");
 }
 
 #[test]

@@ -33,6 +33,11 @@ const MAX_QUEUEING_TIME: Duration = Duration::from_millis(600);
 /// Latency can rise for a cause that no refusal removes, such as a slow machine. So while every request
 /// is served, the latency that a lane may have follows the actual one, by at most this.
 const MAX_ALLOWANCE: Duration = Duration::from_millis(500);
+/// A late lane shrinks the window from at most this multiple of its cost in flight. A window that is far
+/// larger than its load would otherwise let the queue grow for seconds.
+const MAX_HEADROOM: f64 = 2.0;
+/// The longest sudden delay that the window covers.
+const MAX_SUDDEN_DELAY: Duration = Duration::from_secs(2);
 /// The allowance falls at this fraction of the elapsed time, so a lasting backlog has none.
 const ALLOWANCE_DECAY_DIVISOR: u32 = 6;
 
@@ -48,6 +53,9 @@ pub(super) struct Window {
     size_us: f64,
     lanes: VecDeque<UnfinishedLane>,
     base_latency: BaseLatency,
+    /// A queue grows lane by lane, so a jump from a normal latency adds to `base_latency` until a lane is
+    /// faster. It decays while requests wait, since its cause may be a lower capacity.
+    sudden_delay: Duration,
     /// When the allowance will have fallen to zero.
     allowance_end: Duration,
     latest_latency: Duration,
@@ -98,6 +106,7 @@ impl Window {
             size_us: limits.initial_size_us,
             lanes: VecDeque::new(),
             base_latency: BaseLatency::default(),
+            sudden_delay: Duration::ZERO,
             allowance_end: Duration::ZERO,
             latest_latency: Duration::ZERO,
             latest_start: Duration::ZERO,
@@ -216,9 +225,36 @@ impl Window {
     fn has_queued_lane(&self, now: Duration) -> bool {
         let mut lanes =
             self.lanes.iter().filter(|lane| lane.load.is_broad && lane.latest_entry_time.is_none());
-        let is_late =
-            |(lane, base): (&UnfinishedLane, _)| now > lane.start_time + base + MAX_ROUND_DURATION;
+        let is_late = |(lane, base): (&UnfinishedLane, _)| {
+            now > lane.start_time + base + self.sudden_delay + MAX_ROUND_DURATION
+        };
         lanes.next().zip(self.base_latency.0).is_some_and(is_late) && lanes.next().is_some()
+    }
+
+    fn compute_max_latency(&self, base_latency: Duration) -> Duration {
+        base_latency + (2 * base_latency).clamp(self.limits.queueing_time, MAX_QUEUEING_TIME)
+    }
+
+    fn update_sudden_delay(
+        &mut self,
+        lane: &UnfinishedLane,
+        end_time: Duration,
+        latency: Duration,
+        base_latency: Duration,
+    ) {
+        let max_latency = self.compute_max_latency(base_latency);
+        let increase = latency.saturating_sub(self.latest_latency);
+        if lane.load.has_backlog {
+            let decay = end_time.saturating_sub(self.latest_end) / ALLOWANCE_DECAY_DIVISOR;
+            self.sudden_delay = self.sudden_delay.saturating_sub(decay);
+        } else if self.latest_latency <= max_latency && increase > max_latency {
+            self.sudden_delay = increase.min(MAX_SUDDEN_DELAY);
+            // Late lanes keep further ones from starting, so the cost in flight shows no throughput.
+            let new_latency = self.compute_max_latency(base_latency + self.sudden_delay);
+            self.size_us =
+                self.size_us.max(new_latency.div_duration_f64(max_latency) * lane.window_us);
+        }
+        self.sudden_delay = self.sudden_delay.min(latency - base_latency);
     }
 
     fn sum_costs(&self) -> u64 {
@@ -234,12 +270,13 @@ impl Window {
         // Owners answer in order, so the earlier lanes are no longer a load.
         self.lanes.drain(..index);
         let latency = (end_time - lane.start_time).max(Duration::from_millis(1));
-        let base_latency = self.base_latency.add_sample(latency, lane.is_alone);
         self.round_duration.record_lane(latency + idle_time, lane.is_alone);
-        let previous_latency = std::mem::replace(&mut self.latest_latency, latency);
+        let base_latency = self.base_latency.add_sample(latency, lane.is_alone);
+        self.update_sudden_delay(&lane, end_time, latency, base_latency);
+        let base_latency = base_latency + self.sudden_delay;
+        self.latest_latency = latency;
         self.latest_end = end_time;
-        let max_latency =
-            base_latency + (2 * base_latency).clamp(self.limits.queueing_time, MAX_QUEUEING_TIME);
+        let max_latency = self.compute_max_latency(base_latency);
         if !lane.load.has_backlog && 2 * latency > max_latency {
             let allowance = (2 * latency - max_latency).min(MAX_ALLOWANCE);
             self.allowance_end =
@@ -247,19 +284,14 @@ impl Window {
             // The cost in flight grows with the latency.
             let factor = (max_latency + allowance).div_duration_f64(latency);
             self.size_us = self.size_us.max(factor * self.sum_costs() as f64);
-            // A queue grows lane by lane. A sudden delay instead keeps further lanes from starting,
-            // so the cost in flight lacks the requests that have waited meanwhile.
-            if latency > previous_latency + max_latency && !previous_latency.is_zero() {
-                let factor = (max_latency + allowance).div_duration_f64(max_latency);
-                self.size_us = self.size_us.max(factor * lane.window_us);
-            }
         }
         let max_latency =
             max_latency + self.allowance_end.saturating_sub(end_time) / ALLOWANCE_DECAY_DIVISOR;
         let service_time = latency + (lane.start_time - lane.service_start);
         // Lanes that one fault has delayed scale the same size, so their effects do not multiply.
+        let used_us = lane.window_us.min(MAX_HEADROOM * lane.total_cost_us as f64);
         let size_us = match latency > max_latency {
-            true => self.size_us.min(max_latency.div_duration_f64(latency) * lane.window_us),
+            true => self.size_us.min(max_latency.div_duration_f64(latency) * used_us),
             false => self.size_us.max(
                 (max_latency + idle_time).div_duration_f64(service_time)
                     * lane.total_cost_us as f64,
