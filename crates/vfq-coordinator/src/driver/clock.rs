@@ -28,7 +28,8 @@ impl RunningClock {
     }
 }
 
-/// Tells a backlog of old checkpoints from a skew between this clock and the registry's.
+/// Tells a backlog of old checkpoints from current ones. It compares the monotonic clock with the
+/// registry clock, which a step of the leader's wall clock changes by at most 2 s.
 #[derive(Default)]
 pub struct FeedDelay {
     /// The least recent difference between the two clocks, and the running time of its last update.
@@ -36,19 +37,23 @@ pub struct FeedDelay {
 }
 
 impl FeedDelay {
-    /// Returns the delay of a checkpoint with `seal_time` that arrives at `wall_time`. A lasting
-    /// delay becomes the baseline, at a quarter of the rate of `running_time`.
+    /// Returns the delay of a checkpoint with `registry_time` that arrives at `monotonic_time`. A
+    /// lasting delay becomes the baseline, at a quarter of the rate of `running_time`.
+    ///
+    /// The registry clock skips an outage, so the delay is limited to `max_lag`, which a nonce proves.
     pub fn measure_delay(
         &mut self,
-        seal_time: Duration,
-        wall_time: Duration,
+        registry_time: Duration,
+        monotonic_time: Duration,
         running_time: Duration,
+        max_lag: Duration,
     ) -> Duration {
-        let offset_s = wall_time.as_secs_f64() - seal_time.as_secs_f64();
+        let offset_s = monotonic_time.as_secs_f64() - registry_time.as_secs_f64();
         let raise_baseline = |(baseline_s, time): (f64, Duration)| {
             baseline_s + (running_time - time).as_secs_f64() / 4.0
         };
-        let baseline_s = self.baseline.map_or(offset_s, raise_baseline).min(offset_s);
+        let baseline_s = self.baseline.map_or(offset_s, raise_baseline);
+        let baseline_s = baseline_s.clamp(offset_s - max_lag.as_secs_f64(), offset_s);
         self.baseline = Some((baseline_s, running_time));
         Duration::from_secs_f64(offset_s - baseline_s)
     }
@@ -64,10 +69,20 @@ mod tests {
         let arrivals =
             [[0, 500, 0], [4, 504, 4], [5, 525, 4], [24, 525, 4], [25, 533, 12], [65, 573, 52]];
         let delays_s = arrivals.map(|times_s| {
-            let [seal_time, wall_time, running_time] = times_s.map(Duration::from_secs);
-            feed.measure_delay(seal_time, wall_time, running_time).as_secs()
+            let [registry_time, monotonic_time, running_time] = times_s.map(Duration::from_secs);
+            feed.measure_delay(registry_time, monotonic_time, running_time, Duration::MAX).as_secs()
         });
         assert_eq!(delays_s, [0, 0, 20, 1, 6, 0]);
+    }
+
+    #[test]
+    fn first_nonce_after_an_outage_of_the_registry_ends_the_delay() {
+        let mut feed = FeedDelay::default();
+        let delays_s = [[0, 0, 1], [2, 60, 60], [2, 60, 1], [6, 64, 4]].map(|times_s| {
+            let [registry_time, time, max_lag] = times_s.map(Duration::from_secs);
+            feed.measure_delay(registry_time, time, time, max_lag).as_secs()
+        });
+        assert_eq!(delays_s, [0, 43, 1, 0]);
     }
 
     #[test]

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use metrics::{counter, gauge};
 use parking_lot::Mutex;
@@ -254,12 +254,12 @@ impl Driver {
             rounds.len() > old_count
         });
         gauge!("vfq_coordinator_retained_bytes").set(self.machine.get_memory_bytes() as f64);
-        let seal_time = Duration::from_millis(sealed.checkpoint.seal.timestamp_ms);
-        let wall_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let age = self.feed_delay.measure_delay(seal_time, wall_time, self.now);
+        let registry_time = Duration::from_millis(sealed.state.catalog().clock_ms());
+        let mirror = &self.backend.mirror;
+        let (uptime, max_lag) = (mirror.get_uptime(), mirror.get_max_lag());
+        let age = self.feed_delay.measure_delay(registry_time, uptime, self.now, max_lag);
         // A mirror that lags may have missed the revocation of a subscriber.
-        let is_recent =
-            age < MAX_UNREQUESTED_ROUND_AGE && self.backend.mirror.get_max_lag() <= MAX_MIRROR_AGE;
+        let is_recent = age < MAX_UNREQUESTED_ROUND_AGE && max_lag <= MAX_MIRROR_AGE;
         // The askers of an unserved round still learn of it, and then repeat their requests.
         entries.retain(|entry| {
             let RoundEntry::Round { id, content, state, .. } = entry else { return true };
