@@ -100,6 +100,12 @@ impl ControlClient {
                 result => break result?,
             }
         };
+        // The command then ends as it does when a running owner restarts for a new epoch.
+        let context = owner.context.clone();
+        owner.context.spawn_task(async move {
+            context.coordinators.abandonment.cancelled().await;
+            context.cancellation.cancel();
+        });
         let (client_stream, server_stream) =
             UnixStream::pair().map_err(|error| OwnerError::Io(error.to_string()))?;
         owner.context.spawn_task(serve_client(owner.context.clone(), server_stream));
