@@ -19,7 +19,7 @@ Only the chosen options were built. The others were rejected by the arguments gi
 | How is a silent wait excluded? | One timer: 10 s without a checkpoint is a problem, and the simulation checks that after every step | A detector for each cause, which is how this wait was missed |
 | Where do old entries go? | Whole files move, and symbolic links stay | A second directory in the configuration: it needs a restart, and an unmounted directory looks like lost files |
 
-The cost is that a ready node no longer implies a copy of the history. `missing_block_count` shows the difference.
+The cost is that a ready node no longer implies a copy of the history. That [was a bug](bugs/wiped-node-is-ready.md).
 
 ## Measurements
 
@@ -55,7 +55,7 @@ they add 0.4 to 2 TB a year. It now keeps the same number of files of every stre
 
 A wiped node has neither the old tiles nor the old offsets by which to check a cold file. So the command reads all files that the node lacks from the
 cold directory, and checks each up to the partial tiles of the node's signed snapshot. The scrubber skips cold tiles, and consistency proofs have left the
-threads of the server, because cold storage may block. A node that returns with a log from before the local tiles still makes its source read one on the consensus thread.
+threads of the server, because cold storage may block. The consensus thread [no longer reads it](bugs/cold-storage-blocks-consensus.md).
 
 ## Growth
 

@@ -10,7 +10,4 @@
   Ordering all sets by epoch was rejected on reading the code: one node with an interrupted epoch would undo a later offline rotation.
 - **Tests:** `restarted_nodes_ignore_the_key_set_of_an_abandoned_history`,
   `key_set_of_an_earlier_epoch_supersedes_only_with_a_later_signer`
-- **Cost:** Availability, in a regression that is still open. A node that holds the abandoned set itself still does not replace it with a
-  lower sequence, and its peers now refuse that set. Recovery needs equal sequences from every peer, so after the next power loss no node
-  resumes until `steward recover`, which `/readyz` does not name. Before this fix, the majority resumed and only that node stayed unready.
-  No rows were lost. `known_issue_registry_resumes_with_a_node_that_has_an_abandoned_key_set` shows it.
+- **Cost:** A node that held the abandoned set itself then [blocked the next recovery](abandoned-key-set-rejects-epoch.md).

@@ -3,19 +3,12 @@
 import json
 import os
 import signal
-import struct
-import subprocess
 import threading
-import time
-from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import vfq
 
 from . import declare_issue
-from .network import COUNT_SQL, HTTP_PORT_OFFSET
-
-QUERY_RATE = 150
+from .network import COUNT_SQL
 
 
 def start_cluster(network, *flags):
@@ -26,44 +19,6 @@ def start_cluster(network, *flags):
     network.callback(network.run_command, "cluster", "down", "--dir=net", check=False)
     flags += ("--diagnosis-codes=codes.csv", "--certifiers=0", "--registry-nodes=3", "--no-audit")
     network.run_command("cluster", "up", "--dir=net", *flags)
-
-
-@declare_issue(r"^[1-9]\d* of \d+ queries failed", on_request="needs a quiet machine")
-def known_issue_queries_succeed_after_the_clock_of_the_leader_is_set_back(network, is_control):
-    """Coordinators take every checkpoint for a backlog, so the leader shrinks its window."""
-    library, source = network.directory / "wall_clock.so", Path(__file__).with_name("wall_clock.c")
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
-    clock_files = {name: network.directory / f"{name}.clock" for name in ("r0", "r1", "r2")}
-    for name, path in clock_files.items():
-        path.write_bytes(bytes(24))
-        network.environments[name] = {"LD_PRELOAD": str(library), "WALL_CLOCK_FILE": str(path)}
-    analysts = [f"analyst{index}" for index in range(6)]
-    network.create(3, coordinator_count=3, owner_count=6, analysts=analysts)
-    network.ingest_claims(100)
-    sessions = [network.enter_context(vfq.connect(network.get_config(name))) for name in analysts]
-
-    def set_clock_back():
-        for name, path in clock_files.items():
-            status = json.loads(network.fetch_page(name, HTTP_PORT_OFFSET, "/status"))
-            if status["role"] == "leader" and not is_control:
-                with path.open("r+b") as file:
-                    file.write(struct.pack("q", -60 * 10**9))
-
-    def run_query(index):
-        sql = f"{COUNT_SQL} WHERE dispense_amount > {index / 100}"
-        sessions[index % len(sessions)].query(sql, cross_check=False)
-
-    threading.Timer(5, set_clock_back).start()
-    start_time, futures = time.monotonic(), []
-    with ThreadPoolExecutor(10 * QUERY_RATE) as executor:
-        for index in range(27 * QUERY_RATE):
-            time.sleep(max(0, start_time + index / QUERY_RATE - time.monotonic()))
-            futures.append(executor.submit(run_query, index))
-    assert not any(future.exception() for future in futures[: 4 * QUERY_RATE])
-    futures = futures[17 * QUERY_RATE :]
-    errors = [error for future in futures if (error := future.exception())]
-    assert all(isinstance(error, vfq.Error) for error in errors)
-    return not errors, f"{len(errors)} of {len(futures)} queries failed after 12 s: {errors[:1]}"
 
 
 @declare_issue(r"'stalled'", on_request="needs a quiet machine")

@@ -118,6 +118,8 @@ pub enum AdminError {
         "the key has been rotated {MAX_CONSECUTIVE_ROTATIONS} times in a row; pass --recovery-key, or add recovery keys"
     )]
     TooManyRotations,
+    #[error("the rotations of the steward's key would exceed {0} bytes, so the key stays")]
+    RotationChainFull(usize),
     #[error("the registry serves nobody until the steward runs `vfq steward recover`")]
     EpochClosed,
     #[error("the change is logged, but no copy of the log has it yet, so repeat the command: {0}")]

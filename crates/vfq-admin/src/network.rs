@@ -1,6 +1,7 @@
 //! The network file: everything public that a party needs to configure itself, signed by the
 //! steward.
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::SystemTime;
@@ -20,15 +21,17 @@ use crate::{AdminError, Change, Enrollment, Membership, RosterRow};
 /// The name of the network file in the steward's directory, and of each party's copy.
 pub const NETWORK_FILE: &str = "network.vfq";
 
-pub(crate) const NETWORK_FORMAT: FileFormat = FileFormat { magic: b"vfq-network\n", version: 1 };
+const NETWORK_FORMAT: FileFormat = FileFormat { magic: b"vfq-network\n", version: 2 };
+/// Lacks `min_voter_count`, and is still written until the registry's membership changes.
+const PREVIOUS_NETWORK_FORMAT: FileFormat = FileFormat { version: 1, ..NETWORK_FORMAT };
 
 /// The end index of a key set before an epoch of an earlier release, whose abandoned history had an
 /// unknown length: TOML's largest integer.
 const UNBOUNDED_END_INDEX: u64 = i64::MAX as u64;
 
-/// The content of a network file.
+/// The content of a network file. In format version 1, `VoterCount` is `()`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Network {
+pub struct Network<VoterCount = usize> {
     /// Orders the files of one network. It follows the clock, so it also rises after the steward
     /// has restored a backup.
     pub(crate) revision: u64,
@@ -42,10 +45,64 @@ pub struct Network {
     pub(crate) checkpoint_size: u64,
     /// The parties at that checkpoint.
     pub membership: Membership,
+    /// The fewest voters that the registry has had.
+    min_voter_count: VoterCount,
 }
 
 impl Signable for Network {
+    const DOMAIN: &'static str = "vfq/network-file/v2";
+}
+
+impl Signable for Network<()> {
     const DOMAIN: &'static str = "vfq/network-file/v1";
+}
+
+impl<VoterCount> Network<VoterCount> {
+    fn with_min_voter_count<T>(self, min_voter_count: T) -> Network<T> {
+        let Self {
+            revision,
+            genesis,
+            key_set,
+            key_set_end_indexes,
+            checkpoint_size,
+            membership,
+            ..
+        } = self;
+        Network {
+            revision,
+            genesis,
+            key_set,
+            key_set_end_indexes,
+            checkpoint_size,
+            membership,
+            min_voter_count,
+        }
+    }
+
+    fn verify_signature(signed: Signed<Self>) -> Result<Self, String>
+    where
+        Self: Signable,
+    {
+        let (genesis, steward) = (&signed.body.genesis.body, &signed.body.key_set.body.steward);
+        let (id, key) = (genesis.network(), steward.get_key(&genesis.steward_key));
+        let result = steward.verify(id, &genesis.steward_key).and_then(|()| signed.verify(id, key));
+        result.map(|()| signed.body).map_err(|_| "the steward's signature is invalid".into())
+    }
+
+    /// Returns a lower bound of `min_voter_count`, unless the registry once shrank to a single voter.
+    fn estimate_min_voter_count(&self) -> usize {
+        let (first, last) = (&self.genesis.body.key_set.body, &self.key_set.body);
+        if last.nodes.is_empty() {
+            return first.keys.len();
+        }
+        // A reinstated node has a new key and a later sequence.
+        let may_have_left = |node: &&Enrollment| {
+            node.is_revoked || node.sequence > 0 && first.find_key(&node.party.public_key).is_none()
+        };
+        let nodes = self.membership.iter().filter(|node| node.is_registry_node());
+        let count = first.keys.len().saturating_sub(nodes.filter(may_have_left).count() + 1).max(2);
+        count.min(first.keys.len()).min(last.keys.len())
+    }
 }
 
 impl Network {
@@ -83,16 +140,30 @@ impl Network {
         let (key_set, genesis) = (genesis.key_set.clone(), genesis.sign(steward_key));
         Replica::from_genesis(&genesis).map_err(|error| AdminError::Rejected(error.into()))?;
         let (revision, key_set_end_indexes) = (read_unix_time_ms(), Vec::new());
-        Ok(Self { revision, genesis, key_set, key_set_end_indexes, checkpoint_size: 0, membership })
+        let min_voter_count = key_set.body.keys.len();
+        Ok(Self {
+            revision,
+            genesis,
+            key_set,
+            key_set_end_indexes,
+            checkpoint_size: 0,
+            membership,
+            min_voter_count,
+        })
     }
 
     /// Reads `path` and checks its signature. The caller must still check [`Self::id`].
     pub fn read(path: &Path) -> Result<Self, FileError> {
-        Ok(Self::read_signed(path)?.body)
+        Ok(Self::read_with_content(path)?.0)
     }
 
     /// Signs the content and writes it to `path`.
     pub fn write(&self, path: &Path, steward_key: &SecretKey) -> Result<(), FileError> {
+        if self.key_set.body.nodes.is_empty() {
+            let signed =
+                Signed::sign(self.clone().with_min_voter_count(()), self.id(), steward_key);
+            return PREVIOUS_NETWORK_FORMAT.write(path, &signed);
+        }
         NETWORK_FORMAT.write(path, &Signed::sign(self.clone(), self.id(), steward_key))
     }
 
@@ -127,12 +198,7 @@ impl Network {
             let keys = first.keys.iter().map(|key| key.public_key);
             let keys = BTreeSet::from_iter(keys.chain(self.membership.list_registry_keys()));
             trust.registry_keys = Vec::from_iter(keys);
-            // The fewest nodes that can have signed, unless the registry once shrank to a single one.
-            let removed =
-                self.membership.iter().filter(|node| node.is_registry_node() && node.is_revoked);
-            let node_count = first.keys.len().saturating_sub(removed.count() + 1).max(2);
-            let node_count = node_count.min(first.keys.len()).min(last.keys.len());
-            trust.min_known_signatures = node_count as u32 / 2 + 1;
+            trust.min_known_signatures = self.min_voter_count.min(last.keys.len()) as u32 / 2 + 1;
         }
         trust
     }
@@ -152,14 +218,17 @@ impl Network {
         self.key_set.body.epoch.is_closed
     }
 
-    pub(crate) fn read_signed(path: &Path) -> Result<Signed<Self>, FileError> {
-        let signed: Signed<Self> = NETWORK_FORMAT.read(path)?;
-        let Self { genesis, key_set, .. } = &signed.body;
-        let result = key_set.body.steward.verify(signed.body.id(), &genesis.body.steward_key);
-        match result.and_then(|()| signed.verify(signed.body.id(), signed.body.get_steward_key())) {
-            Ok(_) => Ok(signed),
-            Err(_) => Err(FileError::invalid(path, "the steward's signature is invalid")),
-        }
+    /// Like [`Self::read`], and also returns the bytes of the file.
+    pub(crate) fn read_with_content(path: &Path) -> Result<(Self, Vec<u8>), FileError> {
+        let content = std::fs::read(path).map_err(FileError::with_path(path))?;
+        let result = match PREVIOUS_NETWORK_FORMAT.decode(&content) {
+            Ok(signed) => Network::<()>::verify_signature(signed).map(|network| {
+                let min_voter_count = network.estimate_min_voter_count();
+                network.with_min_voter_count(min_voter_count)
+            }),
+            Err(_) => NETWORK_FORMAT.decode(&content).and_then(Self::verify_signature),
+        };
+        Ok((result.map_err(|reason| FileError::invalid(path, reason))?, content))
     }
 
     pub(crate) fn advance_revision(&mut self) {
@@ -168,9 +237,16 @@ impl Network {
 
     /// Adopts what the verified `state` holds. The log can lack the registry's addresses.
     pub(crate) fn adopt_state(&mut self, state: &Replica) {
+        let logged_set = state.catalog().key_set();
+        let is_abandoned = logged_set.body.has_later_epoch(&self.key_set.body);
+        // An offline change can follow an interrupted recovery, whose epoch only a node's log has.
+        let is_own_set_pending = !self.is_key_set_logged()
+            && logged_set.body.compare(&self.key_set.body).is_some_and(Ordering::is_lt);
         self.membership.adopt_enrollments(state);
         self.checkpoint_size = state.tree_size();
-        let logged_set = state.catalog().key_set();
+        if is_abandoned && !is_own_set_pending {
+            self.key_set_end_indexes.truncate(logged_set.body.sequence as usize);
+        }
         // A set whose end the steward has missed ended no later than the current one began.
         let sequence = logged_set.body.sequence.max(self.get_logged_sequence());
         let epoch = logged_set.body.epoch;
@@ -180,7 +256,7 @@ impl Network {
             state.catalog().key_set_index()
         };
         self.key_set_end_indexes.resize(sequence as usize, end_index);
-        if !logged_set.body.is_replaced_by(&self.key_set.body) {
+        if !logged_set.body.is_replaced_by(&self.key_set.body) && !is_own_set_pending {
             self.set_key_set(logged_set);
         }
     }
@@ -210,6 +286,13 @@ impl Network {
     }
 
     fn set_key_set(&mut self, key_set: &Signed<RegistryKeySet>) {
+        let (known, next) = (&self.key_set.body, &key_set.body);
+        if !next.nodes.is_empty() {
+            // Each set that a steward from a backup has missed changed at most one voter.
+            let step_count = next.sequence.saturating_sub(known.sequence) as usize;
+            let bound = (known.keys.len() + next.keys.len()).saturating_sub(step_count).div_ceil(2);
+            self.min_voter_count = self.min_voter_count.min(next.keys.len()).min(bound.max(2));
+        }
         self.key_set = key_set.clone();
         self.membership.adopt_nodes(&key_set.body);
     }

@@ -17,7 +17,7 @@ use vfq_verify::Trust;
 use crate::configuration::{
     GENESIS_FILE, KEY_FILE, KEY_SET_FILE, ROW_SECRET_FILE, TRUST_FILE, update_config_file,
 };
-use crate::network::{NETWORK_FORMAT, convert_to_unix_ms};
+use crate::network::convert_to_unix_ms;
 use crate::{AdminError, Enrollment, NETWORK_FILE, Network, Party, PartyRole, RosterRow};
 
 /// Holds the next key from the start of a rotation until the steward has enrolled it.
@@ -99,10 +99,10 @@ impl PartyDirectory<'_> {
         network_file: &Path,
         network_id: Option<NetworkId>,
     ) -> Result<JoinOutcome, AdminError> {
-        let signed = Network::read_signed(network_file)?;
+        let (network, file_content) = Network::read_with_content(network_file)?;
         let previous = self.read_joined_network(network_file)?;
         let trust: Option<Trust> = ignore_missing_file(read_toml(&self.0.join(TRUST_FILE)))?;
-        let (network, previous) = (&signed.body, previous.as_ref());
+        let (network, previous) = (&network, previous.as_ref());
         check_succession(previous, network, [network_id, trust.as_ref().map(Trust::network)])?;
         if trust.as_ref().is_some_and(|trust| !trust.is_steward_current(&network.key_set.body)) {
             return Err(AdminError::ReplacedSteward);
@@ -110,7 +110,8 @@ impl PartyDirectory<'_> {
         // Without the file of the last join, only the trust file shows its age.
         if let (None, Some(trust)) = (previous, &trust)
             && (network.key_set.body.epoch.number < trust.epoch
-                || network.key_set_end_indexes.len() < trust.key_set_end_indexes.len())
+                || network.key_set.body.epoch.number == trust.epoch
+                    && network.key_set_end_indexes.len() < trust.key_set_end_indexes.len())
         {
             return Err(AdminError::OutdatedNetworkFile);
         }
@@ -137,7 +138,7 @@ impl PartyDirectory<'_> {
         }
         let config_file = self.write_configuration(previous, network, enrollment)?;
         for name in [NETWORK_FILE, JOINED_FILE] {
-            NETWORK_FORMAT.write(&self.0.join(name), &signed)?;
+            write_atomically(&self.0.join(name), &file_content)?;
         }
         if next_enrollment.is_some() {
             let key_file = self.0.join(KEY_FILE);
@@ -299,7 +300,7 @@ fn check_succession(
     // A steward from a backup can sign the same keys again under their sequence.
     if let Some(Network { key_set, .. }) = previous
         && let [known, offered] = [key_set, &next.key_set].map(|signed| &signed.body)
-        && (offered.sequence < known.sequence
+        && (offered.sequence < known.sequence && !offered.has_later_epoch(known)
             || offered.epoch < known.epoch
             || offered.sequence == known.sequence
                 && (&offered.keys, offered.epoch) != (&known.keys, known.epoch))

@@ -1,12 +1,11 @@
 //! The steward's connection to the registry. It bypasses the coordinators, so none of them can
 //! delay a revocation, and all of them can be replaced.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::join_all;
-use futures::stream::FuturesUnordered;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use vfq_core::checkpoint::{Checkpoint, RegistryKeySet};
 use vfq_core::entry::{Entry, Write};
@@ -18,7 +17,9 @@ use vfq_net::hedge::wait_for_state_timeout;
 use vfq_net::{Link, LinkError, RegistryClient};
 use vfq_protocol::{Request, RequestError, Response};
 use vfq_registry::compute_sealed_digest;
-use vfq_registry::log_copy::{CopyRequest, CopyResponse, SignedSnapshot, call_server};
+use vfq_registry::log_copy::{
+    CopyRequest, CopyResponse, NodeReport, SignedSnapshot, UncopiedBlocks, call_server,
+};
 use vfq_replica::{Replica, SealedReplica};
 use vfq_verify::{Trust, VerifiedCheckpoint, verify_receipt, verify_sealed_state};
 
@@ -60,23 +61,24 @@ impl RegistrySession {
             && self.client.prove_consistency(size, logged.tree_size()).await?.root == root)
     }
 
-    /// Returns a verified snapshot that includes the writes of this session.
-    pub async fn fetch_snapshot(&self) -> Result<SignedSnapshot, AdminError> {
+    /// Returns a verified snapshot that includes the writes of this session, and the blocks of its
+    /// log that no coordinator has stored.
+    pub async fn fetch_snapshot(&self) -> Result<(SignedSnapshot, UncopiedBlocks), AdminError> {
         let fetch_from = async |link: &Link| {
             let response = tokio::select! {
-                response = call_server(link, &CopyRequest::ReadSnapshot) => response.ok()?,
+                response = call_server(link, &CopyRequest::ReadUncopiedLog) => response.ok()?,
                 () = wait_for_state_timeout(link, ATTEMPT_TIMEOUT) => return None,
             };
-            let CopyResponse::Snapshot(Some(snapshot)) = response else { return None };
+            let CopyResponse::UncopiedLog(snapshot, blocks) = response else { return None };
             let checkpoint = snapshot.verify(&self.trust).ok()?;
             let position = (checkpoint.signed().epoch_number(), checkpoint.size());
-            (position >= (self.trust.epoch, self.known_size)).then_some(*snapshot)
+            (position >= (self.trust.epoch, self.known_size)).then_some((*snapshot, blocks))
         };
         let deadline = Instant::now() + STATE_TIMEOUT;
         let (leader, links) = ([self.client.get_leader()], self.client.links());
         for link in leader.iter().chain(links.iter().cycle()) {
             match fetch_from(link).await {
-                Some(snapshot) => return Ok(snapshot),
+                Some(copy) => return Ok(copy),
                 None if Instant::now() < deadline => sleep(RETRY_DELAY).await,
                 None => break,
             }
@@ -87,18 +89,24 @@ impl RegistrySession {
     /// Returns a verified state that was sealed after this call began.
     pub async fn fetch_state(&self) -> Result<Replica, AdminError> {
         let deadline = Instant::now() + STATE_TIMEOUT;
-        let mut has_node_keys = false;
-        loop {
-            match self.request_state().await {
-                Err(_) if !has_node_keys && self.fetch_node_keys().await => has_node_keys = true,
-                Err(_) if Instant::now() < deadline => sleep(RETRY_DELAY).await,
-                result => return result,
+        let repeat_request = async {
+            loop {
+                match self.request_state().await {
+                    Err(_) if Instant::now() < deadline => sleep(RETRY_DELAY).await,
+                    result => return result,
+                }
             }
+        };
+        // A network file from a backup can lack the leader's key.
+        tokio::select! {
+            result = repeat_request => result,
+            never = self.client.poll_key_sets(&self.trust) => match never {},
         }
     }
 
     /// Returns how many of the nodes with `node_indexes` serve a log of at least `tree_size` leaves,
-    /// with `needs_history` also its blocks. It returns at `required_count`, or after a timeout.
+    /// with `needs_history` also every block that another node holds. It returns at `required_count`,
+    /// or after a timeout.
     pub async fn count_ready_nodes(
         &self,
         node_indexes: &BTreeSet<usize>,
@@ -107,44 +115,36 @@ impl RegistrySession {
         required_count: usize,
     ) -> usize {
         let request = Request::ProveConsistency { old_size: tree_size, new_size: tree_size };
-        let wait_for_node = async |link: &Link| loop {
+        let (links, reports) = (self.client.links(), watch::Sender::new(BTreeMap::new()));
+        let poll_node = async |link: &Link| loop {
             if link.call(request.clone()).await.is_ok()
                 && let Ok(CopyResponse::Report(report)) =
                     call_server(link, &CopyRequest::PROBE).await
-                && !(needs_history && report.is_fetching_blocks)
             {
-                return report.node_index;
+                reports.send_modify(|reports| drop(reports.insert(report.node_index, *report)));
             }
             sleep(RETRY_DELAY).await;
         };
-        let (links, mut waiting_indexes) = (self.client.links(), node_indexes.clone());
-        let ready_nodes = FuturesUnordered::from_iter(links.iter().map(wait_for_node))
-            .filter(move |index| std::future::ready(waiting_indexes.remove(index)));
-        ready_nodes.take(required_count).take_until(sleep(STATE_TIMEOUT)).count().await
-    }
-
-    /// Accepts the key set of the first node that answers, and returns whether one did. A network
-    /// file from a backup can lack the leader's key.
-    async fn fetch_node_keys(&self) -> bool {
-        let fetch_key_set = async |link: &Link| {
-            let mut feed = link.send_request(Request::Follow);
-            let response = tokio::select! {
-                response = feed.receive_response() => response.ok()?,
-                () = wait_for_state_timeout(link, ATTEMPT_TIMEOUT) => return None,
+        let count_nodes = |reports: &BTreeMap<usize, NodeReport>, is_final: bool| {
+            // Until the timeout, a silent node may hold what all others lack.
+            let has_history = |report: &NodeReport| {
+                let is_lacked_by =
+                    |other: &NodeReport| report.missing_blocks.is_subset(&other.missing_blocks);
+                report.missing_blocks.is_empty()
+                    || (is_final || reports.len() == links.len())
+                        && !report.is_fetching_blocks
+                        && reports.values().all(is_lacked_by)
             };
-            let Response::Snapshot { checkpoint, .. } = response else { return None };
-            VerifiedCheckpoint::verify(&self.trust, &checkpoint.signed).ok()?;
-            Some(checkpoint.signed.key_set.body)
+            let listed = node_indexes.iter().filter_map(|index| reports.get(index));
+            listed.filter(|report| !needs_history || has_history(report)).count()
         };
-        let links = self.client.links();
-        let mut results = FuturesUnordered::from_iter(links.iter().map(fetch_key_set));
-        while let Some(result) = results.next().await {
-            if let Some(key_set) = result {
-                self.accept_later_key_set(&key_set);
-                return true;
-            }
+        let mut changes = reports.subscribe();
+        tokio::select! {
+            _ = join_all(links.iter().map(poll_node)) => {}
+            _ = changes.wait_for(|reports| count_nodes(reports, false) >= required_count) => {}
+            () = sleep(STATE_TIMEOUT) => {}
         }
-        false
+        count_nodes(&reports.borrow(), true)
     }
 
     fn accept_later_key_set(&self, key_set: &RegistryKeySet) {

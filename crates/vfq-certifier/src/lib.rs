@@ -93,6 +93,8 @@ impl Certifier {
             .map_err(|error| CertifierError::Listen(address, error))?;
         let mut tasks = JoinSet::new();
         tasks.spawn(follower::follow_registry(context.clone()));
+        let polling = context.clone();
+        tasks.spawn(async move { match polling.registry.poll_key_sets(&polling.trust).await {} });
         tasks.spawn(server::accept_connections(context.clone(), listener));
         tasks.spawn(closing::close_periods(context.clone()));
         tasks.spawn(attestation::attest_periods(context.clone()));

@@ -136,8 +136,8 @@ impl Coordinator {
             tasks.spawn(opened.clone().run(mirror.clone(), registry.clone(), trust.clone()));
         }
         options.registry_key_set.inspect(|key_set| registry.accept_key_set(key_set));
-        tasks.spawn(mirror::follow_registry(mirror.clone(), registry.clone(), trust));
-        tasks.spawn(mirror::follow_key_set(mirror.clone(), registry.clone()));
+        tasks.spawn(mirror::follow_registry(mirror.clone(), registry.clone(), trust.clone()));
+        tasks.spawn(mirror::follow_key_set(mirror.clone(), registry.clone(), trust));
         let (owners, owner_events) =
             OwnerShards::start(&config, &mirror, &mut tasks).map_err(CoordinatorError::Thread)?;
         let certifiers = Arc::<CertifierLinks>::default();

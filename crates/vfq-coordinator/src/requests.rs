@@ -147,7 +147,8 @@ impl PeerHandler {
         }
         let response = match (request, peer.principal) {
             (Request::LogCopy(bytes), Principal::Steward) if let Some(copier) = &backend.copier => {
-                copier.answer_request(CopyRequest::decode(&bytes)?, &backend.registry).await?.into()
+                let request = CopyRequest::decode(&bytes)?;
+                copier.answer_request(request, &backend.registry, &peer.trust).await?.into()
             }
             (_, Principal::Steward) if backend.mirror.get_latest().is_none() => {
                 return Err(RequestError::Unavailable("the coordinator has no checkpoint".into()));
@@ -341,8 +342,12 @@ impl PeerHandler {
             let reason = format!("known_size {known_size} exceeds the registry's size {size}");
             return Err(RequestError::Invalid(reason));
         }
+        // A new epoch may have lost the tile at `known_size`, and must still show itself.
+        let may_precede_epoch =
+            !is_first_epoch && known_size <= sealed.checkpoint.signed.key_set.body.first_index;
         let prefix_proof = match known_size {
             0 => None,
+            _ if may_precede_epoch => self.backend.prove_consistency(known_size, size).await.ok(),
             _ => Some(self.backend.prove_consistency(known_size, size).await?),
         };
         let update = sealed

@@ -97,7 +97,7 @@ pub async fn connect_with_timeout(
     key: &SecretKey,
     handshake_timeout: Duration,
 ) -> Result<Connection, ConnectError> {
-    let server_keys = vec![endpoint.public_key];
+    let server_keys = Some(vec![endpoint.public_key]);
     connect_to_any_key(
         &endpoint.address,
         server_keys,
@@ -109,9 +109,10 @@ pub async fn connect_with_timeout(
     .await
 }
 
+/// Without `server_keys`, the server is not authenticated.
 pub(crate) async fn connect_to_any_key(
     address: &str,
-    server_keys: Vec<PublicKey>,
+    server_keys: Option<Vec<PublicKey>>,
     key: &SecretKey,
     #[cfg(feature = "simulation")] shape: Option<LinkShape>,
     handshake_timeout: Duration,
@@ -127,7 +128,7 @@ pub(crate) async fn connect_to_any_key(
 async fn run_handshake(
     socket: Socket,
     key: &SecretKey,
-    server_keys: Vec<PublicKey>,
+    server_keys: Option<Vec<PublicKey>>,
 ) -> Result<Connection, ConnectError> {
     let unused_name = ServerName::try_from("vfq").expect("the constant is a valid DNS name");
     let connector = TlsConnector::from(build_client_config(key, server_keys));

@@ -1,7 +1,7 @@
 //! TLS, framing and connection management.
 //!
 //! A [`Link`] is the dialing side of the protocol and [`serve_connection`] the accepting side.
-//! This crate authenticates peers but verifies no payload: callers check every checkpoint, receipt
+//! This crate authenticates peers but verifies only key sets: callers check every checkpoint, receipt
 //! and proof that it delivers. [`vfq_protocol`] defines the messages.
 
 mod connection;
@@ -12,6 +12,7 @@ mod link;
 mod listener;
 mod memory;
 mod registry_client;
+mod registry_nodes;
 mod request_parts;
 mod server;
 #[cfg(feature = "simulation")]

@@ -7,16 +7,21 @@
 //! the load on the nodes would grow with the backlog, just when they must hold an election.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::sync::{Mutex, watch};
+use tokio::time::sleep;
 use vfq_core::checkpoint::RegistryKeySet;
 use vfq_core::entry::Write;
-use vfq_core::keys::SecretKey;
+use vfq_core::keys::{SecretKey, Signed};
 use vfq_core::sync::{PrefixProof, Receipt};
+use vfq_verify::Trust;
 
 use crate::hedge::{HedgeEvent, HedgedAttempts};
+use crate::registry_nodes::{KeySets, fetch_key_set};
 use crate::{Endpoint, Link, LinkError, LinkOptions, LinkStatus};
 use vfq_protocol::{Request, RequestError, Response};
 
@@ -29,12 +34,17 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The time to transfer and to verify one byte of detached evidence.
 const VERIFICATION_BYTE_TIME: Duration = Duration::from_micros(1);
 const EVIDENCE_PART_BYTES: usize = 512 << 10;
+/// The time without a checkpoint after which the nodes are asked for their key sets. A registry signs
+/// one every second.
+const KEY_SET_POLL_DELAY: Duration = Duration::from_millis(1_500);
+const KEY_SET_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Sends requests to whichever registry node can serve them. Clones share the connections.
 #[derive(Clone)]
 pub struct RegistryClient {
     key: SecretKey,
     configured_nodes: Arc<[Endpoint]>,
+    key_sets: Arc<parking_lot::Mutex<KeySets>>,
     links: watch::Sender<Arc<[Link]>>,
     /// Receives the leader's link when it changes, or when a request succeeds after a failure.
     last_leader: watch::Sender<Link>,
@@ -55,6 +65,7 @@ impl RegistryClient {
         Self {
             key: key.clone(),
             configured_nodes: nodes.into(),
+            key_sets: Arc::default(),
             last_leader: watch::Sender::new(links[0].clone()),
             links: watch::Sender::new(links),
             search_lock: Arc::default(),
@@ -92,7 +103,39 @@ impl RegistryClient {
     /// Connects to the nodes that the verified `key_set` adds, and disconnects from those that it
     /// removes. Each link accepts any of its keys, so that a node stays reachable under a new one.
     pub fn accept_key_set(&self, key_set: &RegistryKeySet) {
-        let nodes = key_set.list_nodes();
+        let mut key_sets = self.key_sets.lock();
+        key_sets.set_logged(key_set);
+        self.update_links(&key_sets);
+    }
+
+    /// Also connects to the nodes of `key_set`, from any sender, if the steward has signed it after
+    /// that of [`Self::accept_key_set`].
+    pub fn offer_key_set(&self, key_set: &Signed<RegistryKeySet>, trust: &Trust) {
+        let mut key_sets = self.key_sets.lock();
+        if key_sets.add_announced(key_set, trust) {
+            self.update_links(&key_sets);
+        }
+    }
+
+    /// While no checkpoint causes a call of [`Self::accept_key_set`], offers the key set of each
+    /// address. The nodes may have changed without a checkpoint that this client can receive.
+    pub async fn poll_key_sets(&self, trust: &Trust) -> Infallible {
+        let poll_node = async |link: &Link| loop {
+            sleep(KEY_SET_POLL_INTERVAL).await;
+            let logged_time = self.key_sets.lock().logged_time;
+            if logged_time.is_none_or(|time| time.elapsed() >= KEY_SET_POLL_DELAY)
+                && let Some(key_set) = fetch_key_set(&link.endpoint().address, &self.key).await
+            {
+                self.offer_key_set(&key_set, trust);
+            }
+        };
+        loop {
+            self.run_with_links(async |links| join_all(links.iter().map(poll_node)).await).await;
+        }
+    }
+
+    fn update_links(&self, key_sets: &KeySets) {
+        let nodes = Vec::from_iter(key_sets.iter().flat_map(RegistryKeySet::list_nodes));
         let keys = Vec::from_iter(nodes.iter().map(|node| node.key.public_key));
         let logged_nodes = Vec::from_iter(nodes.into_iter().filter_map(|node| {
             let [address, _] = node.addresses?;
@@ -104,11 +147,12 @@ impl RegistryClient {
         };
         self.links.send_if_modified(|links| {
             // The key set can be older than the configuration, unless one of its nodes can tell.
-            let is_complete = !key_set.nodes.is_empty()
-                && links.iter().any(|link| {
-                    is_member(link.endpoint())
-                        && *link.watch_status().borrow() == LinkStatus::Connected
-                });
+            let is_complete =
+                key_sets.logged.as_ref().is_some_and(|logged| !logged.nodes.is_empty())
+                    && links.iter().any(|link| {
+                        is_member(link.endpoint())
+                            && *link.watch_status().borrow() == LinkStatus::Connected
+                    });
             let configured = self.configured_nodes.iter();
             let mut next = Vec::<Link>::new();
             for node in

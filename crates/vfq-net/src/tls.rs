@@ -34,8 +34,11 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     })
 });
 
-/// Returns the configuration of a dialer that accepts only `server_keys`.
-pub fn build_client_config(key: &SecretKey, server_keys: Vec<PublicKey>) -> Arc<ClientConfig> {
+/// Returns the configuration of a dialer that accepts only `server_keys`, or any key with `None`.
+pub fn build_client_config(
+    key: &SecretKey,
+    server_keys: Option<Vec<PublicKey>>,
+) -> Arc<ClientConfig> {
     let resolver = AlwaysResolvesClientRawPublicKeys::new(build_certified_key(key));
     let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])
@@ -155,7 +158,7 @@ macro_rules! define_signature_methods {
 }
 
 #[derive(Debug)]
-struct PinnedKeyVerifier(Vec<PublicKey>);
+struct PinnedKeyVerifier(Option<Vec<PublicKey>>);
 
 impl ServerCertVerifier for PinnedKeyVerifier {
     fn verify_server_cert(
@@ -166,8 +169,8 @@ impl ServerCertVerifier for PinnedKeyVerifier {
         _ocsp_response: &[u8],
         _now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        let (actual, expected) = (parse_public_key(key_info)?, &self.0);
-        if !expected.contains(&actual) {
+        let actual = parse_public_key(key_info)?;
+        if let Some(expected) = self.0.as_ref().filter(|keys| !keys.contains(&actual)) {
             let expected = Vec::from_iter(expected.iter().map(PublicKey::to_string)).join(" or ");
             return Err(Error::General(format!("the peer has key {actual}, expected {expected}")));
         }
@@ -222,7 +225,8 @@ mod tests {
     #[tokio::test]
     async fn each_side_must_hold_the_secret_of_the_key_that_it_presents() {
         let [client_key, server_key] = [1, 2].map(|byte| SecretKey::from_seed([byte; 32]));
-        let client = (*build_client_config(&client_key, vec![server_key.public_key()])).clone();
+        let client =
+            (*build_client_config(&client_key, Some(vec![server_key.public_key()]))).clone();
         let server = (*build_server_config(&server_key)).clone();
         assert!(completes_handshake(client.clone(), server.clone()).await);
 

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vfq_core::attestation::AttestationProofs;
-use vfq_core::checkpoint::SignedCheckpoint;
+use vfq_core::checkpoint::{RegistryKeySet, SignedCheckpoint};
 use vfq_core::entry::{MemberEnrollment, Write};
 use vfq_core::hash::Hash;
 use vfq_core::ids::{OwnerId, PinId};
@@ -172,6 +172,8 @@ pub enum Request {
     /// To a coordinator. Yields [`Response::LeafHashes`] for the end of the log and then for each
     /// later checkpoint, and ends only with an error.
     FollowLeafHashes,
+    /// To any registry node, also one that is out of service. The result is [`Response::KeySet`].
+    GetKeySet,
 }
 
 /// Asks for the changes of the registry's state since a checkpoint.
@@ -254,6 +256,8 @@ pub enum Response {
         /// The hash of each leaf, in order.
         hashes: Vec<Hash>,
     },
+    /// The latest key set that the node knows, which may not be logged.
+    KeySet(Box<Signed<RegistryKeySet>>),
 }
 
 /// A server's reason for not completing a request. It carries no proof, so a caller that must not

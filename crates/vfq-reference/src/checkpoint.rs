@@ -39,7 +39,8 @@ impl Checkpoint {
             anchor_count == 0 || sequence.max(number).div_ceil(1_000) <= anchor_count,
             "the key set exceeds its anchors"
         );
-        let end_index = trust.key_set_end_indexes.get(sequence as usize);
+        let end_index =
+            trust.key_set_end_indexes.get(sequence as usize).filter(|_| number <= trust.epoch);
         ensure!(key_set.body.first_index < *size, "checkpoint size {size} precedes its key set");
         ensure!(end_index.is_none_or(|end| size <= end), "the key set ended before size {size}");
         ensure!(are_keys_valid(keys), "the key set is malformed");

@@ -21,9 +21,9 @@ pub struct Trust {
     pub(crate) min_signatures: usize,
     #[serde(default)]
     pub(crate) key_set_end_indexes: Vec<u64>,
-    /// It applies only to sessions.
-    #[serde(default, rename = "epoch")]
-    _epoch: u32,
+    /// `key_set_end_indexes` does not apply to later epochs.
+    #[serde(default)]
+    pub(crate) epoch: u32,
     #[serde(default)]
     pub(crate) steward_rotations: Vec<Rotation<HexKey>>,
     #[serde(default)]

@@ -3,6 +3,7 @@
 //! Every batch ends in a seal, so the state between two batches is always a sealed state. The
 //! leader does not send state roots. Each node computes its own, and signs only what it computed.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -12,6 +13,7 @@ use vfq_core::encoding::{DecodeError, decode, encode};
 use vfq_core::entry::{Genesis, MAX_NONCE_ROOTS};
 use vfq_core::format_version::FormatVersion;
 use vfq_core::hash::Hash;
+use vfq_core::ids::MemberId;
 use vfq_core::keys::{PublicKey, Signed};
 use vfq_core::round::RoundId;
 use vfq_core::sync::{Nonce, SealedCheckpoint};
@@ -123,6 +125,14 @@ impl From<&SignedCheckpoint> for LogPosition {
     }
 }
 
+/// What a log has after its last entry, which may not be known to have committed.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct LogEnd {
+    pub position: LogPosition,
+    /// The keys of each coordinator in the applied state and at the end. It holds either one.
+    pub coordinators: Vec<[PublicKey; 2]>,
+}
+
 pub(crate) struct StateMachine {
     pub applied_id: LogId,
     pub state: Replica,
@@ -152,22 +162,28 @@ impl StateMachine {
         }
     }
 
-    /// Returns where the log ends once the later entries of `log` are applied.
-    pub fn compute_end_position(&self, log: &RaftLog) -> LogPosition {
+    /// Returns the end of the log once the later entries of `log` are applied.
+    pub fn compute_log_end(&self, log: &RaftLog) -> LogEnd {
         let store = Arc::new(BlockStore::new_discarding());
         let mut machine = Self::from_content(&self.get_snapshot_content(), store);
         let mut entries = log.iter_after(self.applied_id.index);
         // Every stored batch has been decoded before.
         let _ = entries.try_for_each(|entry| machine.apply_entry(entry).map(drop));
+        let (applied_keys, last_keys) =
+            (self.get_coordinator_keys(), machine.get_coordinator_keys());
+        let get_keys = |(id, key): (&MemberId, &PublicKey)| Some([*key, *last_keys.get(id)?]);
         let epoch_number = machine.state.catalog().key_set().body.epoch.number;
-        LogPosition { epoch_number, tree_size: machine.state.tree_size() }
+        LogEnd {
+            position: LogPosition { epoch_number, tree_size: machine.state.tree_size() },
+            coordinators: applied_keys.iter().filter_map(get_keys).collect(),
+        }
     }
 
-    pub fn list_coordinator_keys(&self) -> Vec<PublicKey> {
+    pub fn get_coordinator_keys(&self) -> BTreeMap<MemberId, PublicKey> {
         let members = self.state.members().map(|member| &member.enrollment.body);
         let coordinators =
             members.filter(|member| !member.is_revoked && member.address().is_some());
-        coordinators.map(|member| member.public_key).collect()
+        coordinators.map(|member| (member.member, member.public_key)).collect()
     }
 
     /// The result has no checkpoint.

@@ -23,6 +23,9 @@ pub struct NodeStatus {
     /// The number of archive blocks that the node has yet to fetch after it received a snapshot.
     #[serde(default)]
     pub missing_block_count: u64,
+    /// Whether another server may hold some of those blocks, so that the node is no copy of the log.
+    #[serde(default)]
+    pub lacks_history: bool,
     /// Why the node is out of service, and what an operator can do about it.
     pub problem: Option<String>,
     /// What the steward must do after it has replaced a majority. The node is ready for that.

@@ -174,6 +174,7 @@ impl VirtualNode {
                 for key in node.list_coordinator_keys() {
                     let (checkpoint, slow_node_indexes) = Default::default();
                     let report = CopyRequest::Report {
+                        copy_end: (0, 0),
                         checkpoint,
                         is_copy_stated: true,
                         is_copy_complete: true,

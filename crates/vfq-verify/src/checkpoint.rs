@@ -70,9 +70,8 @@ impl VerifiedCheckpoint {
             return Err(CheckpointError::MalformedKeySet);
         }
         let (sequence, size) = (key_set.body.sequence, body.size);
-        let end_index = trust.key_set_end_indexes.get(sequence as usize);
-        if size <= key_set.body.first_index || end_index.is_some_and(|&end_index| size > end_index)
-        {
+        let end_index = trust.get_end_index(&key_set.body);
+        if size <= key_set.body.first_index || end_index.is_some_and(|end_index| size > end_index) {
             return Err(CheckpointError::KeySetOutOfRange { sequence, size });
         }
         let threshold = key_set.body.quorum_size().max(trust.min_signatures);

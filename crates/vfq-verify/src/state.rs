@@ -51,6 +51,10 @@ pub enum SyncError {
     Fork(Box<ForkEvidence>),
     #[error("the steward has started epoch {0}, whose history lacks the known checkpoint")]
     NewEpoch(u32),
+    #[error(
+        "nothing proves that epoch {0} continues the known checkpoint; if that persists, run `vfq party join` with the latest network file"
+    )]
+    UnprovedEpoch(u32),
     #[error("checkpoint size {size} is below the known size {known_size}")]
     Stale { size: u64, known_size: u64 },
     #[error(transparent)]
@@ -265,7 +269,11 @@ impl VerifiedOwnerState {
         previous: Option<&Self>,
         update: &StateUpdate,
     ) -> Result<Self, SyncError> {
-        let checkpoint = verify_history(trust, previous.map(Self::checkpoint), update)?;
+        let checkpoint = match verify_history(trust, previous.map(Self::checkpoint), update) {
+            // An owner starts again in every new epoch, and so needs no proof.
+            Err(SyncError::UnprovedEpoch(number)) => return Err(SyncError::NewEpoch(number)),
+            result => result?,
+        };
         let state = OwnerState::apply_delta(previous.map(Deref::deref), &update.delta)?;
         check_sealed_state(trust, &update.checkpoint, state.root(), state.catalog())?;
         if state.record().id() != owner {
@@ -374,7 +382,10 @@ pub(crate) fn verify_extension(
         return Err(new_epoch.unwrap_or(stale));
     }
     let missing_proof = ForkError::WrongPrefixSize { expected: known.size(), actual: 0 };
-    let prefix_proof = prefix_proof.ok_or(missing_proof)?;
+    let prefix_proof = prefix_proof.ok_or(match new_epoch {
+        Some(_) => SyncError::UnprovedEpoch(epoch),
+        None => missing_proof.into(),
+    })?;
     // Replaced keys are checked first, so that whoever obtains them cannot halt a session.
     verify_key_set_order(known.signed(), checkpoint.signed())?;
     match ForkEvidence::detect(known, checkpoint, prefix_proof)? {

@@ -67,6 +67,13 @@ impl Trust {
         continues_rotations(&key_set.steward.rotations, &self.steward_rotations)
     }
 
+    /// Returns the log index at which `key_set` was replaced, if that is known. An epoch after `epoch`
+    /// can reuse the sequences of a history that it has abandoned.
+    pub fn get_end_index(&self, key_set: &RegistryKeySet) -> Option<u64> {
+        let end_index = self.key_set_end_indexes.get(key_set.sequence as usize).copied();
+        end_index.filter(|_| key_set.epoch.number <= self.epoch)
+    }
+
     /// Returns the steward's latest key, according to the trust file and the verified `key_set`.
     pub fn get_current_key(&self, key_set: Option<&RegistryKeySet>) -> PublicKey {
         let key_set = key_set.filter(|key_set| self.is_steward_current(key_set));

@@ -1,6 +1,7 @@
 //! The steward's own copy of the log, and the coordinators' copies.
 //!
-//! The steward's writes bypass the coordinators, so it stores the signed state after each of them.
+//! The steward's writes bypass the coordinators, so it stores the signed state after each of them,
+//! and the blocks of the log that no coordinator has stored.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -11,7 +12,9 @@ use vfq_core::keys::{PublicKey, SecretKey};
 use vfq_files::{FileError, FileFormat, resolve_path};
 use vfq_net::hedge::wait_for_state_timeout;
 use vfq_net::{Endpoint, Link, LinkOptions};
-use vfq_registry::log_copy::{CopyRequest, CopyResponse, SignedSnapshot, call_server};
+use vfq_registry::log_copy::{
+    CopyRequest, CopyResponse, SignedSnapshot, UncopiedBlocks, call_server,
+};
 use vfq_replica::Replica;
 use vfq_verify::Trust;
 
@@ -72,8 +75,8 @@ impl Steward {
         &self,
         session: &RegistrySession,
     ) -> Result<Replica, AdminError> {
-        let snapshot = session.fetch_snapshot().await?;
-        if let Err(error) = COPY_FORMAT.write(&self.get_copy_file(), &snapshot) {
+        let (snapshot, blocks) = session.fetch_snapshot().await?;
+        if let Err(error) = COPY_FORMAT.write(&self.get_copy_file(), &(&snapshot, blocks)) {
             self.wait_for_coordinator_copy(&snapshot.sealed.state, error.into()).await?;
         }
         Ok(snapshot.sealed.state)
@@ -155,7 +158,7 @@ impl Steward {
         key: &SecretKey,
     ) -> Option<(SignedSnapshot, bool)> {
         let link = Link::new(coordinator.clone(), key.clone(), LinkOptions::default());
-        let request = CopyRequest::ReadCopy(self.network.key_set.body.clone());
+        let request = CopyRequest::ReadCopy(self.network.key_set.clone());
         // The coordinator may still be starting.
         let call_coordinator = async {
             loop {
@@ -179,13 +182,17 @@ impl Steward {
 
     /// Returns the steward's copy, if it is readable and valid.
     pub(super) fn read_own_copy(&self) -> Option<SignedSnapshot> {
-        self.read_copy_file().ok()?.filter(|copy| self.is_valid_copy(copy))
+        Some(self.read_copy_file().ok()??.0).filter(|copy| self.is_valid_copy(copy))
     }
 
     /// Returns `None` if the file does not exist.
-    pub(super) fn read_copy_file(&self) -> Result<Option<SignedSnapshot>, FileError> {
+    pub(super) fn read_copy_file(
+        &self,
+    ) -> Result<Option<(SignedSnapshot, UncopiedBlocks)>, FileError> {
         let path = self.get_copy_file();
-        let read_previous = |error| PREVIOUS_COPY_FORMAT.read(&path).map_err(|_| error);
+        let read_previous = |error| {
+            Ok((PREVIOUS_COPY_FORMAT.read(&path).map_err(|_| error)?, UncopiedBlocks::default()))
+        };
         ignore_missing_file(COPY_FORMAT.read(&path).or_else(read_previous))
     }
 

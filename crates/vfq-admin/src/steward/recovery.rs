@@ -5,6 +5,7 @@
 //! 3. Select the longest copy, or the most up-to-date log of a node that extends it.
 //! 4. Report what that history lacks.
 //! 5. Give the nodes that history, followed by the key set of the new epoch.
+//! 6. Give them the blocks that only the steward's copy holds.
 //!
 //! After a failure at any step, the procedure can start again.
 
@@ -131,8 +132,14 @@ impl Steward {
         self.network.membership.adopt_enrollments(&next_state);
         report_losses(&self.store_losses(losses)?)
             .map_err(FileError::with_path("standard output".as_ref()))?;
-        self.call_majority(links, &requests).await?;
+        let started_nodes = self.call_majority(links, &requests).await?;
         self.store_network()?;
+        // The next copy replaces this one.
+        if let Ok(Some((copy, blocks))) = self.read_copy_file()
+            && copy.get_checkpoint().body.size <= size
+        {
+            join_all(started_nodes.iter().map(|(link, _)| blocks.supply_node(link))).await;
+        }
 
         let state = self.store_copy(&RegistrySession::new(&self.network, &self.key)).await?;
         self.network.adopt_state(&state);

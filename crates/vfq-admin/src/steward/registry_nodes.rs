@@ -101,11 +101,16 @@ impl Steward {
             if replaced_count >= quorum_size {
                 return Err(AdminError::MajorityReplaced(replaced_count));
             }
-            // A node stops when its key is replaced, and needs a majority of others to rejoin. One
-            // that also moves may leave the only copy of blocks that the others are fetching.
+            // A node stops when its key is replaced, and needs a majority of others to rejoin. Its
+            // disk may hold the only copy of blocks that the others lack.
             if replaced_count > 0 {
-                let required_count = quorum_size.min(voters.len());
-                self.require_ready_nodes(&voters, required_count, !new_names.is_empty()).await?;
+                self.require_ready_nodes(&voters, quorum_size, true).await?;
+            }
+            // Once the log has addresses, peers leave the old address of a node at once.
+            let kept_count = voters.len();
+            voters.retain(|&index| new_names.iter().all(|&(moved, _)| moved != index));
+            if !current.body.nodes.is_empty() && (quorum_size..kept_count).contains(&voters.len()) {
+                self.require_ready_nodes(&voters, quorum_size, false).await?;
             }
         }
         let mut next = self.build_next_key_set(&new_keys)?;

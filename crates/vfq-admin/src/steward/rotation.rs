@@ -13,6 +13,7 @@ use futures::{FutureExt, TryFutureExt};
 use vfq_core::checkpoint::{
     MAX_CONSECUTIVE_ROTATIONS, RegistryKeySet, Rotation, SEQUENCES_PER_ANCHOR,
 };
+use vfq_core::encoding::count_encoded_bytes;
 use vfq_core::entry::Write;
 use vfq_core::keys::{PublicKey, SecretKey, Signed};
 use vfq_files::{
@@ -32,6 +33,9 @@ const ROTATION_FORMAT: FileFormat = FileFormat { magic: b"vfq-rotation\n", versi
 
 /// A stolen key can make an attempt fail by logging a rotation first, but only this often.
 const MAX_ATTEMPT_COUNT: usize = MAX_CONSECUTIVE_ROTATIONS + 4;
+
+/// Each checkpoint holds the chain of rotations. This allows 170 with 15 signers, or 800 with 2 of 3.
+const MAX_CHAIN_BYTES: usize = 256 << 10;
 
 /// The inputs of [`Steward::rotate_key`].
 #[derive(Debug, Default)]
@@ -253,6 +257,9 @@ impl Steward {
         next.steward.push_rotation(rotation, self.network.id(), signers);
         if next.steward.verify(self.network.id(), &self.network.genesis.body.steward_key).is_err() {
             return Err(AdminError::TooManyRotations);
+        }
+        if count_encoded_bytes(&next.steward) > MAX_CHAIN_BYTES {
+            return Err(AdminError::RotationChainFull(MAX_CHAIN_BYTES));
         }
         if is_recovery && skips_sequences {
             next.sequence = next.sequence.max(anchor_count * SEQUENCES_PER_ANCHOR);

@@ -87,12 +87,10 @@ impl Copier {
         &self,
         request: CopyRequest,
         registry: &RegistryClient,
+        trust: &Trust,
     ) -> Result<CopyResponse, RequestError> {
         let CopyRequest::ReadCopy(key_set) = request else { return Err(RequestError::Forbidden) };
-        let sequence = self.checkpoint.borrow().as_ref().map(|held| held.key_set.body.sequence);
-        if Some(key_set.sequence) > sequence {
-            registry.accept_key_set(&key_set);
-        }
+        registry.offer_key_set(&key_set, trust);
         // After a failed write, memory can lack what the disk holds.
         let needs_reload = self.stored_size.borrow().is_err();
         let result = self.copy.run(move |store| {

@@ -142,14 +142,17 @@ async fn follow_nodes(
     }
 }
 
-/// Makes `registry` follow the nodes of each checkpoint that `mirror` publishes.
-pub async fn follow_key_set(mirror: Arc<Mirror>, registry: RegistryClient) {
-    let mut next_size = 0;
-    loop {
-        let sealed = mirror.wait_for_size(next_size).await;
-        registry.accept_key_set(&sealed.state.catalog().key_set().body);
-        next_size = sealed.checkpoint.size() + 1;
-    }
+/// Makes `registry` follow the nodes of each checkpoint that `mirror` publishes, and later ones.
+pub async fn follow_key_set(mirror: Arc<Mirror>, registry: RegistryClient, trust: Trust) {
+    let follow_checkpoints = async {
+        let mut next_size = 0;
+        loop {
+            let sealed = mirror.wait_for_size(next_size).await;
+            registry.accept_key_set(&sealed.state.catalog().key_set().body);
+            next_size = sealed.checkpoint.size() + 1;
+        }
+    };
+    tokio::join!(follow_checkpoints, registry.poll_key_sets(&trust));
 }
 
 /// Resumes from the mirror's state if it may. When a leader fails, all coordinators change nodes at

@@ -5,12 +5,14 @@
 //! recovery keys of each anchor sign the next. An anchor does not depend on the rotations since the
 //! previous one, so whoever has stolen the steward's key can neither prevent nor undo it.
 
+use std::cell::Cell;
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
 use super::RegistryKeySet;
+use crate::hash::{Hash, hash_value};
 use crate::ids::NetworkId;
 use crate::keys::{PublicKey, SecretKey, Signable, Signature, SignatureError, Signed};
 
@@ -141,6 +143,23 @@ impl RotationChain {
         network: NetworkId,
         genesis_key: &PublicKey,
     ) -> Result<(), SignatureError> {
+        thread_local! {
+            /// Each checkpoint repeats the chain, which can have thousands of signatures.
+            static VERIFIED_DIGEST: Cell<Option<Hash>> = const { Cell::new(None) };
+        }
+        let digest = Some(hash_value("vfq/rotation-chain/v1", &(network, genesis_key, self)));
+        if VERIFIED_DIGEST.get() != digest {
+            self.verify_signatures(network, genesis_key)?;
+            VERIFIED_DIGEST.set(digest);
+        }
+        Ok(())
+    }
+
+    fn verify_signatures(
+        &self,
+        network: NetworkId,
+        genesis_key: &PublicKey,
+    ) -> Result<(), SignatureError> {
         let (mut key, mut anchor, mut consecutive_count) = (genesis_key, None::<&Rotation>, 0);
         for (rotation, signatures) in self.rotations.iter().zip(&self.signatures) {
             let (keys, threshold) = match anchor.filter(|_| rotation.is_anchor()) {
@@ -199,9 +218,15 @@ impl RegistryKeySet {
         !is_abandoned && self.compare(known).is_some_and(Ordering::is_gt)
     }
 
-    /// Returns whether a party that has seen `known` rejects this set.
+    /// Returns whether the signer of `known`, or a successor, has signed this set for a later epoch.
+    /// The recovery may have abandoned `known`, and have continued with a lower `sequence`.
+    pub fn has_later_epoch(&self, known: &Self) -> bool {
+        self.epoch.number > known.epoch.number && self.continues_steward(known)
+    }
+
+    /// Returns whether a party that has seen `known` rejects a checkpoint or a log with this set.
     pub fn is_replaced_by(&self, known: &Self) -> bool {
-        self.compare(known).is_none_or(Ordering::is_lt)
+        !self.has_later_epoch(known) && self.compare(known).is_none_or(Ordering::is_lt)
     }
 }
 

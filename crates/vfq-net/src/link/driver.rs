@@ -122,7 +122,7 @@ impl Driver {
         let server_keys = [&[public_key], &self.additional_keys.borrow()[..]].concat();
         let mut attempt = pin!(connect_to_any_key(
             &address,
-            server_keys,
+            Some(server_keys),
             key,
             #[cfg(feature = "simulation")]
             self.options.shape.clone(),

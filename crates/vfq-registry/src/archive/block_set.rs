@@ -29,6 +29,14 @@ impl BlockSet {
         self.skip_members(id) != id
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.iter().next().is_none()
+    }
+
+    pub fn is_subset(&self, other: &Self) -> bool {
+        self.intersect(other).iter().eq(self.iter())
+    }
+
     pub fn overlaps(&self, stream: Stream, indexes: &Range<u64>) -> bool {
         self.0.get(&stream).is_some_and(|ranges| ranges.overlaps(indexes))
     }

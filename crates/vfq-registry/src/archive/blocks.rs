@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use vfq_core::encoding::encode;
@@ -20,18 +21,22 @@ const MISSING_FORMAT_VERSION: u32 = 1;
 const MAX_DAMAGED_BLOCK_COUNT: usize = 4096;
 
 /// Reads and writes blocks, and records which of them it does not hold.
+/// Clones share those records.
+#[derive(Clone)]
 pub(crate) struct BlockStore {
     directory: Directory,
-    unsynced_files: Mutex<BTreeSet<String>>,
+    unsynced_files: Arc<Mutex<BTreeSet<String>>>,
     /// The blocks whose last read failed.
-    damaged_blocks: Mutex<BTreeSet<BlockId>>,
+    damaged_blocks: Arc<Mutex<BTreeSet<BlockId>>>,
     /// The blocks that a snapshot has skipped. Whatever the disk has at their offsets is
     /// *unconfirmed*: it may be of entries that never committed.
-    missing_blocks: Mutex<BlockSet>,
+    missing_blocks: Arc<Mutex<BlockSet>>,
     /// The content of [`MISSING_FILE_NAME`], or `None` if it must be written again.
-    stored_missing_blocks: Mutex<Option<BlockSet>>,
-    /// The blocks in cold storage. They are read only for clients, and never repaired.
-    cold_blocks: Mutex<BlockSet>,
+    stored_missing_blocks: Arc<Mutex<Option<BlockSet>>>,
+    /// The blocks in cold storage. They are never repaired.
+    cold_blocks: Arc<Mutex<BlockSet>>,
+    /// Whether reads may access `cold_blocks`, which can block the thread indefinitely.
+    reads_cold_blocks: bool,
     /// Whether the store keeps nothing, so that a failed read is no damage.
     is_discarding: bool,
     /// The blocks that are read from another directory.
@@ -43,11 +48,12 @@ impl BlockStore {
     pub fn new(directory: Directory) -> Self {
         Self {
             directory,
-            unsynced_files: Mutex::default(),
-            damaged_blocks: Mutex::default(),
-            missing_blocks: Mutex::default(),
-            stored_missing_blocks: Mutex::new(Some(BlockSet::default())),
-            cold_blocks: Mutex::default(),
+            unsynced_files: Arc::default(),
+            damaged_blocks: Arc::default(),
+            missing_blocks: Arc::default(),
+            stored_missing_blocks: Arc::new(Mutex::new(Some(BlockSet::default()))),
+            cold_blocks: Arc::default(),
+            reads_cold_blocks: false,
             is_discarding: false,
             overlay: None,
         }
@@ -55,13 +61,19 @@ impl BlockStore {
 
     /// Creates a store that keeps nothing, for a replay that needs only the archive's head.
     pub fn new_discarding() -> Self {
-        let directory = Directory { disk: std::sync::Arc::new(NullDisk), path: Default::default() };
+        let directory = Directory { disk: Arc::new(NullDisk), path: Default::default() };
         Self { is_discarding: true, ..Self::new(directory) }
     }
 
     /// Returns another store on the same disk, which also reads unconfirmed blocks.
     pub fn open_unconfirmed(&self) -> Self {
-        Self::new(self.directory.clone())
+        let (cold_blocks, reads_cold_blocks) = (self.cold_blocks.clone(), self.reads_cold_blocks);
+        Self { cold_blocks, reads_cold_blocks, ..Self::new(self.directory.clone()) }
+    }
+
+    /// Returns a clone that also reads cold storage.
+    pub(super) fn include_cold_storage(&self) -> Self {
+        Self { reads_cold_blocks: true, ..self.clone() }
     }
 
     /// Returns another store for reading, which takes `blocks` from `directory`.
@@ -69,8 +81,8 @@ impl BlockStore {
         let mut missing_blocks = self.get_missing_blocks();
         blocks.iter().for_each(|(stream, indexes)| missing_blocks.remove(stream, indexes));
         Self {
-            missing_blocks: missing_blocks.into(),
-            cold_blocks: self.cold_blocks.lock().clone().into(),
+            missing_blocks: Arc::new(missing_blocks.into()),
+            reads_cold_blocks: true,
             overlay: Some((blocks, directory)),
             ..self.open_unconfirmed()
         }
@@ -113,6 +125,15 @@ impl BlockStore {
         self.cold_blocks.lock().skip_members(id)
     }
 
+    /// Returns the first block from `id` on, in its stream, that is not missing.
+    pub fn skip_missing_blocks(&self, id: BlockId) -> BlockId {
+        self.missing_blocks.lock().skip_members(id)
+    }
+
+    pub fn has_cold_blocks(&self) -> bool {
+        !self.cold_blocks.lock().is_empty()
+    }
+
     pub fn get_missing_blocks(&self) -> BlockSet {
         self.missing_blocks.lock().clone()
     }
@@ -120,7 +141,7 @@ impl BlockStore {
     /// Returns the first block from `id` on, in its stream, that is neither missing nor cold.
     pub fn find_local_block(&self, mut id: BlockId) -> BlockId {
         loop {
-            let held = self.missing_blocks.lock().skip_members(id);
+            let held = self.skip_missing_blocks(id);
             id = self.skip_cold_blocks(held);
             if id == held {
                 return id;
@@ -135,6 +156,7 @@ impl BlockStore {
         let overlay = self.overlay.as_ref().filter(|(blocks, _)| blocks.contains(id));
         let directory = overlay.map_or(&self.directory, |(_, directory)| directory);
         if !is_missing
+            && (self.reads_cold_blocks || !self.cold_blocks.lock().contains(id))
             && let Ok(mut record) =
                 directory.read_at(&id.get_file_name(), id.get_file_offset(), RECORD_SIZE_BYTES)
             && id.parse_record(&record).is_some()
@@ -168,7 +190,11 @@ impl BlockStore {
         let mut blocks: Vec<_> = first.iter_from().zip(blocks).collect();
         let cold_blocks = self.cold_blocks.lock().clone();
         for (id, block) in blocks.extract_if(.., |(id, _)| cold_blocks.contains(*id)) {
-            if self.read_block(id).is_ok_and(|cold_block| cold_block != block) {
+            if self
+                .include_cold_storage()
+                .read_block(id)
+                .is_ok_and(|cold_block| cold_block != block)
+            {
                 let name = id.get_file_name();
                 return Err(io::Error::other(format!(
                     "{name} links to another history; remove it"

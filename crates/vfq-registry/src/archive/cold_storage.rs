@@ -1,4 +1,5 @@
-//! Moves complete files of the archive to cold storage, and leaves a symbolic link for each.
+//! Copies the complete files of the archive to cold storage, and replaces the old ones with symbolic
+//! links. The newer ones are copied too, because a coordinator holds far fewer files than a node.
 //!
 //! The node may be running: it opens a file by name for each read, and a link replaces a file
 //! atomically.
@@ -22,9 +23,9 @@ use crate::storage::wal::load_wal;
 const FILE_SIZE_BYTES: u64 = BLOCKS_PER_FILE * RECORD_SIZE_BYTES as u64;
 const READ_BUFFER_BYTES: usize = 1 << 20;
 
-/// Moves the complete block files in `data_directory`, except for the newest `kept_file_count` of
-/// each stream, to this network's subdirectory of `cold_directory`. Calls `report_file` with the new
-/// path of each.
+/// Copies the complete block files in `data_directory` to this network's subdirectory of
+/// `cold_directory`, and links all but the newest `kept_file_count` of each stream. Calls `report_file`
+/// with the target of each new link.
 ///
 /// Nodes can share `cold_directory`. A file that it already has is linked, also if the node has not
 /// fetched that file yet. Every file is first checked against the node's Merkle tree.
@@ -74,15 +75,17 @@ pub(super) fn move_files(
             if is_incomplete && is_copied {
                 cold_blocks.insert(stream, first.list_file_indexes());
             }
-            if file_count - file_index > kept_file_count && (is_copied || !is_incomplete) {
-                files.push((first, path, cold_path, is_incomplete, is_copied));
+            let is_kept = file_count - file_index <= kept_file_count;
+            let is_due = if is_copied { !is_kept } else { !is_incomplete };
+            if is_due {
+                files.push((first, path, cold_path, is_incomplete, is_copied, is_kept));
             }
         }
     }
     // The check of one file reads its neighbors, its offsets and the tiles above it.
     let store = archive.store.open_overlay(cold_blocks, Directory::new(cold_directory.to_owned()));
     let archive = Archive { store: Arc::new(store), head: archive.head.clone() };
-    for (first, path, cold_path, is_incomplete, is_copied) in files {
+    for (first, path, cold_path, is_incomplete, is_copied, is_kept) in files {
         archive.verify_file(first).map_err(|error| {
             FileError::invalid(if is_incomplete { &cold_path } else { &path }, error.to_string())
         })?;
@@ -96,6 +99,9 @@ pub(super) fn move_files(
                 let reason = format!("the content differs from that of {}", path.display());
                 return Err(FileError::invalid(&cold_path, reason));
             }
+        }
+        if is_kept {
+            continue;
         }
         replace_with_link(&path, &cold_path).map_err(FileError::with_path(&path))?;
         sync_directory(data_directory)?;

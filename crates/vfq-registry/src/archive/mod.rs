@@ -129,6 +129,24 @@ impl Archive {
         self.store.load_cold_blocks()
     }
 
+    /// Returns the same log with its blocks in cold storage. Only a thread that may block can read it.
+    pub fn include_cold_storage(&self) -> Self {
+        Self { store: Arc::new(self.store.include_cold_storage()), head: self.head.clone() }
+    }
+
+    /// Returns the index of the block of `stream` in which the first `size` entries end. It is 0 for
+    /// the entries if their offset is unreadable.
+    pub fn find_end_block(&self, stream: Stream, size: u64) -> u64 {
+        let length = match stream {
+            Stream::Entries => self.read_entry_offset(size).unwrap_or(0),
+            Stream::Offsets => size * 8,
+            Stream::Hashes(level) => {
+                size.unbounded_shr(u32::from(level) * u32::from(TILE_HEIGHT)) * 32
+            }
+        };
+        length / BLOCK_SIZE_BYTES as u64
+    }
+
     /// Records that the store holds none of the blocks that follow `held`.
     pub fn mark_missing_after(&self, held: &ArchiveHead) {
         for stream in self.head.list_streams() {
@@ -151,16 +169,8 @@ impl Archive {
                 shared_size += 1 << level;
             }
         }
-        let entries_length = held.read_entry_offset(shared_size).unwrap_or(0);
         for stream in self.head.list_streams() {
-            let shared_length = match stream {
-                Stream::Entries => entries_length,
-                Stream::Offsets => shared_size * 8,
-                Stream::Hashes(level) => {
-                    shared_size.unbounded_shr(u32::from(level) * u32::from(TILE_HEIGHT)) * 32
-                }
-            };
-            let first_index = shared_length / BLOCK_SIZE_BYTES as u64;
+            let first_index = held.find_end_block(stream, shared_size);
             self.store.mark_missing(stream, first_index..self.head.get_block_count(stream));
         }
     }

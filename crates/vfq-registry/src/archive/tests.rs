@@ -123,13 +123,35 @@ fn links_no_tiles_or_offsets_of_another_history() {
 }
 
 #[test]
+fn cold_storage_and_the_newest_files_restore_a_log_that_no_node_had_moved() {
+    let root = tempfile::tempdir().unwrap();
+    let [data, wiped_data, cold] = ["data", "wiped", "cold"].map(|name| root.path().join(name));
+    let (archive, _) = build_archive(Directory::new(data.clone()), LONG_ENTRY_COUNT);
+    move_files(&archive, &data, &cold, 100, |path| panic!("{path:?} is not kept")).unwrap();
+    let store = Arc::new(BlockStore::new(Directory::new(wiped_data.clone())));
+    let wiped = Archive { store, head: archive.head.clone() }.include_cold_storage();
+    wiped.mark_missing_after(&ArchiveHead::default());
+    for stream in archive.head.list_streams() {
+        let file_count = archive.head.get_block_count(stream) / block_id::BLOCKS_PER_FILE;
+        let first =
+            BlockId { stream, index: file_count.saturating_sub(1) * block_id::BLOCKS_PER_FILE };
+        let blocks = archive.read_local_blocks(first, usize::MAX);
+        wiped.store.write_blocks(first, blocks.as_chunks().0).unwrap();
+    }
+    move_files(&wiped, &wiped_data, &cold, 1, |_| ()).unwrap();
+    wiped.store.load_cold_blocks().unwrap();
+    let expected = archive.read_bundle(0..LONG_ENTRY_COUNT).unwrap();
+    assert!(wiped.read_verified_bundle(0..LONG_ENTRY_COUNT).unwrap() == expected);
+}
+
+#[test]
 fn cold_storage_bounds_every_stream_and_is_needed_only_for_old_entries_and_proofs() {
     let root = tempfile::tempdir().unwrap();
     let [data, wiped_data, cold, offline] =
         ["data", "wiped", "cold", "offline"].map(|name| root.path().join(name));
     let (archive, roots) = build_archive(Directory::new(data.clone()), LONG_ENTRY_COUNT);
     let expected = archive.read_bundle(0..LONG_ENTRY_COUNT).unwrap();
-    let count_moved_files = |archive, directory| {
+    let count_moved_files = |archive: &Archive, directory| {
         let mut count = 0;
         move_files(archive, directory, &cold, 1, |_| count += 1).map(|()| count)
     };
@@ -151,10 +173,12 @@ fn cold_storage_bounds_every_stream_and_is_needed_only_for_old_entries_and_proof
     // Three files of entries, one of offsets and seven of tiles.
     assert_eq!(count_moved_files(&archive, &data).unwrap(), 11);
     assert_eq!(count_moved_files(&archive, &data).unwrap(), 0);
+    assert!(matches!(archive.read_bundle(0..1), Err(ArchiveError::ColdBlock(_))));
+    let (archive, wiped) = (archive.include_cold_storage(), wiped.include_cold_storage());
     assert!(archive.read_bundle(0..LONG_ENTRY_COUNT).unwrap() == expected);
 
     // The wiped node fetches the blocks that its peer has kept, and links the others.
-    assert!(count_moved_files(&wiped, &wiped_data).is_err());
+    assert!(move_files(&wiped, &wiped_data, &cold, 1, |_| ()).is_err());
     for stream in archive.head.list_streams() {
         let first = archive.store.find_local_block(BlockId { stream, index: 0 });
         let blocks = archive.read_local_blocks(first, usize::MAX);

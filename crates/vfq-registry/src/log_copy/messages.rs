@@ -11,6 +11,7 @@ use vfq_net::{Link, LinkError};
 use vfq_protocol::{Request, RequestError, Response};
 
 use super::snapshot::SignedSnapshot;
+use super::uncopied_blocks::UncopiedBlocks;
 use crate::archive::block_id::BlockId;
 use crate::archive::block_set::BlockSet;
 use crate::storage::raft_log::LogImage;
@@ -31,12 +32,14 @@ pub enum CopyRequest {
         is_copy_complete: bool,
         /// The nodes that have been answering the sender much more slowly than a majority has.
         slow_node_indexes: Vec<usize>,
+        /// The epoch and the tree size at the end of the sender's copy, or zeros.
+        copy_end: (u32, u64),
     },
     /// The result is the [`CopyResponse::Snapshot`] of the node's latest checkpoint.
     ReadSnapshot,
     /// From the steward to a coordinator, which also accepts the nodes of this key set from then
     /// on. The result is the [`CopyResponse::Snapshot`] or [`CopyResponse::PartialSnapshot`] of its copy.
-    ReadCopy(RegistryKeySet),
+    ReadCopy(Signed<RegistryKeySet>),
     /// The result is the leading [`CopyResponse::Blocks`] from `first` on that the node holds.
     ReadBlocks {
         /// The first block.
@@ -64,6 +67,8 @@ pub enum CopyRequest {
     /// From the steward's previous key: the key set of a rotation that the log may lack. The node
     /// then admits the new key.
     AdoptKeySet(Signed<RegistryKeySet>),
+    /// From the steward. The result is [`CopyResponse::UncopiedLog`].
+    ReadUncopiedLog,
 }
 
 /// The result of a [`CopyRequest`]. Nothing in it is verified.
@@ -83,6 +88,8 @@ pub enum CopyResponse {
     PartialSnapshot(Box<SignedSnapshot>),
     /// An owner's root, or `None` if the entry publishes none.
     Root(Option<Box<Signed<OwnerRoot>>>),
+    /// The node's latest snapshot, and its blocks after the longest copy that it knows of.
+    UncopiedLog(Box<SignedSnapshot>, UncopiedBlocks),
 }
 
 /// What a node tells coordinators and the steward about itself.
@@ -96,6 +103,8 @@ pub struct NodeReport {
     pub epoch_number: u32,
     /// The latest key set that the node knows, which may not be logged.
     pub key_set: Option<Signed<RegistryKeySet>>,
+    /// Blocks that the node has yet to fetch.
+    pub missing_blocks: BlockSet,
     /// Blocks that neither the node nor its peers hold.
     pub lost_blocks: BlockSet,
     /// Whether the node lacks blocks that its peers may hold.
@@ -109,6 +118,7 @@ impl CopyRequest {
         is_copy_stated: false,
         is_copy_complete: false,
         slow_node_indexes: Vec::new(),
+        copy_end: (0, 0),
     };
 
     /// Decodes the content of a [`Request::LogCopy`].

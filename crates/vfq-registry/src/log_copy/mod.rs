@@ -13,11 +13,13 @@ mod snapshot;
 mod store;
 #[cfg(test)]
 mod tests;
+mod uncopied_blocks;
 
 pub use history::History;
 pub use messages::{CopyRequest, CopyResponse, NodeReport, call_server};
 pub use node_links::{fetch_missing_blocks, report_to_nodes};
 pub use snapshot::SignedSnapshot;
 pub use store::{CopyStore, SharedCopy};
+pub use uncopied_blocks::UncopiedBlocks;
 
 pub use self::messages::NodeLog;

@@ -156,6 +156,10 @@ async fn send_reports(
             checkpoint: is_copy_stated.then(|| checkpoint.borrow().clone().map(Box::new)).flatten(),
             is_copy_stated,
             is_copy_complete: copy.is_none_or(SharedCopy::is_complete),
+            copy_end: checkpoint
+                .borrow()
+                .as_ref()
+                .map_or((0, 0), |end| (end.epoch_number(), end.body.size)),
             slow_node_indexes: (probes.lock().iter())
                 .filter_map(|probe| probe.node_index.filter(|_| probe.history.is_sustained()))
                 .collect(),

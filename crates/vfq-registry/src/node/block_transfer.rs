@@ -1,7 +1,11 @@
 //! Fetches archive blocks from peers in the background: first those that a read has failed on, then
 //! those that a snapshot has skipped. Consensus never waits for a block.
 
+use std::collections::BTreeSet;
 use std::io;
+
+use tokio::sync::oneshot;
+use tokio::sync::oneshot::error::TryRecvError;
 
 use super::message::PeerMessage;
 use super::recovery::get_generation;
@@ -50,13 +54,19 @@ pub(super) fn read_requested_blocks(
     if !blocks.is_empty() {
         return PeerMessage::BlockResponse { first, blocks: blocks.into() };
     }
-    let next = store.find_local_block(BlockId { index: first.index.saturating_add(1), ..first });
+    let is_cold = is_same_history && store.skip_cold_blocks(first) != first;
+    let next = match is_cold {
+        true => store.skip_cold_blocks(first),
+        false => {
+            store.skip_missing_blocks(BlockId { index: first.index.saturating_add(1), ..first })
+        }
+    };
     let unconfirmed_tile = match first.stream {
         Stream::Hashes(_) => store.open_unconfirmed().read_block(first).ok().map(Into::into),
         Stream::Entries | Stream::Offsets => None,
     };
     let next_index = if next.index < end_index { next.index } else { u64::MAX };
-    PeerMessage::BlockUnavailable { first, next_index, unconfirmed_tile }
+    PeerMessage::BlockUnavailable { first, next_index, is_cold, unconfirmed_tile }
 }
 
 #[derive(Default)]
@@ -68,6 +78,12 @@ pub(super) struct BlockTransfer {
     unavailable_blocks: BlockSet,
     /// Every block that has ever been unavailable. A coordinator's copy may supply it.
     lost_blocks: BlockSet,
+    /// The lost blocks of which every peer has said that it lacks them.
+    absent_blocks: BlockSet,
+    /// When `absent_blocks` last grew, or a coordinator last supplied blocks.
+    absence_tick: u64,
+    /// The result of the task that is rebuilding a block from cold storage.
+    cold_rebuild: Option<oneshot::Receiver<(BlockId, Vec<u8>)>>,
     /// The lost blocks that have been written since.
     supplied_blocks: BlockSet,
     /// Supplied blocks that the tree has contradicted. Peers may have copied them, so only the
@@ -94,6 +110,8 @@ struct Search {
     /// The number of requested blocks.
     block_count: usize,
     asked_count: usize,
+    /// The peers that have answered that they lack the blocks.
+    lacking_peers: BTreeSet<usize>,
     /// The lowest later index that one of the asked peers holds.
     next_index: u64,
     deadline_tick: u64,
@@ -113,6 +131,7 @@ impl BlockTransfer {
     pub fn flush(&mut self, store: &Store, environment: &mut dyn Environment) -> io::Result<()> {
         let archive = &store.machine.archive;
         self.update_quarantine(archive);
+        self.finish_cold_rebuild(archive, environment)?;
         let mut may_start = true;
         for index in 0..MAX_OUTSTANDING_REQUESTS {
             self.request_blocks(index, may_start, store, environment)?;
@@ -143,7 +162,7 @@ impl BlockTransfer {
         }
         let list_peers =
             || store.settings.list_peers(&store.machine.state.catalog().key_set().body);
-        if let Some(Search { first, next_index, .. }) =
+        if let Some(Search { first, next_index, lacking_peers, .. }) =
             fetcher.search.take_if(|search| search.asked_count >= list_peers().len())
         {
             // This stops the later fetchers, whose rebuilding would add to the delay of consensus.
@@ -151,9 +170,13 @@ impl BlockTransfer {
             if !rebuild_blocks(archive, first)? {
                 self.unavailable_blocks.insert(first.stream, first.index..next_index);
                 self.lost_blocks.insert(first.stream, first.index..next_index);
+                if list_peers().iter().all(|peer| lacking_peers.contains(peer)) {
+                    self.record_absence(archive, first, next_index);
+                }
+                self.start_cold_rebuild(archive, first, environment);
             }
         }
-        if may_start && fetcher.search.is_none() {
+        if may_start && self.fetchers[index].search.is_none() {
             self.fetchers[index].search = self.start_search(archive);
         }
         let Fetcher { peer, search: Some(search), blocks_per_request } = &mut self.fetchers[index]
@@ -176,6 +199,65 @@ impl BlockTransfer {
         environment
             .send_message(peer, PeerMessage::BlockRequest { first, block_count, generation });
         Ok(())
+    }
+
+    /// Records that no peer has the blocks from `first` up to `next_index` that are missing now.
+    fn record_absence(&mut self, archive: &Archive, first: BlockId, next_index: u64) {
+        let mut run = BlockSet::default();
+        run.insert(first.stream, first.index..next_index);
+        let blocks = run.intersect(&archive.get_missing_blocks());
+        if !blocks.is_subset(&self.absent_blocks) {
+            blocks.iter().for_each(|(stream, indexes)| self.absent_blocks.insert(stream, indexes));
+            self.absence_tick = self.tick_count;
+        }
+    }
+
+    /// Cold storage can block, so another thread reads it.
+    fn start_cold_rebuild(
+        &mut self,
+        archive: &Archive,
+        id: BlockId,
+        environment: &mut dyn Environment,
+    ) {
+        if self.cold_rebuild.is_none() && archive.store.has_cold_blocks() {
+            let ((sender, receiver), archive) =
+                (oneshot::channel(), archive.include_cold_storage());
+            self.cold_rebuild = Some(receiver);
+            environment.run_task(Box::new(move || {
+                if let Some(block) = archive.rebuild_block(id) {
+                    let _ = sender.send((id, block));
+                }
+            }));
+        }
+    }
+
+    /// Stores a rebuilt block, and continues with the next if that is missing too.
+    fn finish_cold_rebuild(
+        &mut self,
+        archive: &Archive,
+        environment: &mut dyn Environment,
+    ) -> io::Result<()> {
+        let result = self.cold_rebuild.as_mut().map(oneshot::Receiver::try_recv);
+        let Some(result @ (Ok(_) | Err(TryRecvError::Closed))) = result else { return Ok(()) };
+        self.cold_rebuild = None;
+        let Ok((id, block)) = result else { return Ok(()) };
+        archive.store.write_blocks(id, block.as_chunks().0)?;
+        (self.needs_sync, self.absence_tick) = (true, self.tick_count);
+        let next = BlockId { index: id.index + 1, ..id };
+        if archive.get_missing_blocks().contains(next) {
+            self.start_cold_rebuild(archive, next, environment);
+        }
+        Ok(())
+    }
+
+    /// Returns whether a peer, its cold storage or a coordinator may hold a missing block. A peer that
+    /// does not answer may hold any.
+    pub fn lacks_history(&self, archive: &Archive) -> bool {
+        let missing_blocks = archive.get_missing_blocks();
+        let change_tick = self.absence_tick.max(self.response_tick.unwrap_or(0));
+        !missing_blocks.is_empty()
+            && (self.tick_count < change_tick + ACTIVE_TRANSFER_TICKS
+                || !missing_blocks.is_subset(&self.absent_blocks))
     }
 
     /// Writes the blocks of a [`PeerMessage::BlockResponse`]. They stay missing on the disk until
@@ -211,8 +293,7 @@ impl BlockTransfer {
         let missing_blocks = archive.get_missing_blocks();
         let is_recent = |tick| self.tick_count < tick + ACTIVE_TRANSFER_TICKS;
         let is_active = self.response_tick.is_some_and(is_recent);
-        (is_active && missing_blocks.iter().next().is_some())
-            || !missing_blocks.intersect(&self.lost_blocks).iter().eq(missing_blocks.iter())
+        (is_active && !missing_blocks.is_empty()) || !missing_blocks.is_subset(&self.lost_blocks)
     }
 
     /// Returns the missing and damaged blocks that no peer had.
@@ -238,6 +319,7 @@ impl BlockTransfer {
             if lost_blocks.contains(id) && (!is_tile || archive.is_valid_tile(id, block)) {
                 archive.store.write_blocks(id, std::slice::from_ref(block))?;
                 self.supplied_blocks.insert(id.stream, id.index..id.index + 1);
+                self.absence_tick = self.tick_count;
             }
         }
         archive.store.sync()
@@ -249,10 +331,12 @@ impl BlockTransfer {
         archive: &Archive,
         first: BlockId,
         next_index: u64,
+        lacking_peer: Option<usize>,
         unconfirmed_tile: Option<&[u8]>,
     ) -> io::Result<()> {
         let mut searches = self.fetchers.iter_mut().flat_map(|fetcher| &mut fetcher.search);
         let Some(search) = searches.find(|search| search.first == first) else { return Ok(()) };
+        search.lacking_peers.extend(lacking_peer);
         search.next_index = search.next_index.min(next_index);
         search.deadline_tick = self.tick_count + 1;
         match unconfirmed_tile.filter(|tile| archive.is_valid_tile(first, tile)) {
@@ -295,6 +379,7 @@ impl BlockTransfer {
                 first,
                 block_count: (indexes.end - first.index) as usize,
                 asked_count: 0,
+                lacking_peers: BTreeSet::new(),
                 next_index: u64::MAX,
                 deadline_tick: 0,
                 start_tick: self.tick_count,

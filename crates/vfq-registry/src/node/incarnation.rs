@@ -197,9 +197,16 @@ impl Incarnation {
             (PeerMessage::BlockResponse { first, blocks }, _) => {
                 self.block_transfer.store_blocks(&self.store.machine.archive, first, &blocks)?;
             }
-            (PeerMessage::BlockUnavailable { first, next_index, unconfirmed_tile }, _) => {
+            (PeerMessage::BlockUnavailable { first, next_index, is_cold, unconfirmed_tile }, _) => {
                 let (archive, tile) = (&self.store.machine.archive, unconfirmed_tile.as_deref());
-                self.block_transfer.handle_unavailable(archive, first, next_index, tile)?;
+                let lacking_peer = (!is_cold).then_some(peer.index);
+                self.block_transfer.handle_unavailable(
+                    archive,
+                    first,
+                    next_index,
+                    lacking_peer,
+                    tile,
+                )?;
             }
             // In particular, a recovering node ignores Raft and therefore counts toward no quorum.
             _ => {}
@@ -212,7 +219,17 @@ impl Incarnation {
         self.block_transfer.flush(&self.store, environment)?;
         match &mut self.phase {
             Phase::Recovering(_) => Ok(()),
-            Phase::Active(replica) => replica.flush(&mut self.store, environment),
+            Phase::Active(replica) => {
+                let get_index = |store: &Store| store.machine.state.catalog().key_set_index();
+                let key_set_index = get_index(&self.store);
+                replica.flush(&mut self.store, environment)?;
+                // Otherwise only the next entry stores the commit of a key set, and after a power
+                // loss before it, recovery would wait for a removed node.
+                if get_index(&self.store) != key_set_index {
+                    self.store.append_entries(replica.get_log(), &[])?;
+                }
+                Ok(())
+            }
         }
     }
 
@@ -232,15 +249,13 @@ impl Incarnation {
     fn start_recovery(store: Store, log: RaftLog, nonce: Nonce, lost_id: LogId) -> Self {
         tracing::info!(tree_size = store.machine.state.tree_size(), "entering recovery");
         let NodeSettings { node_index, key_set, .. } = &*store.settings;
-        let position = store.machine.compute_end_position(&log);
-        let coordinator_keys = store.machine.list_coordinator_keys();
+        let log_end = store.machine.compute_log_end(&log);
         let recovery = Recovery::new(
             *node_index,
             &key_set.body,
             nonce,
-            (log, position),
+            (log, log_end),
             lost_id,
-            coordinator_keys,
             store.machine.state.catalog().format_version(),
         );
         Self::new(Phase::Recovering(Box::new(recovery)), store, nonce)
@@ -277,7 +292,7 @@ impl Incarnation {
                         has_applied_nonce: replica.has_applied_nonce(peer.index, nonce),
                         has_latest_voters: key_set.list_voters() == known_set.list_voters(),
                     },
-                    position: self.store.machine.compute_end_position(replica.get_log()),
+                    log_end: self.store.machine.compute_log_end(replica.get_log()),
                     copied_position: Default::default(),
                     needs_copies: super::recovery::needs_copies(
                         replica.get_log(),

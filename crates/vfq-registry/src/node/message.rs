@@ -79,10 +79,12 @@ pub(crate) enum PeerMessage {
         first: BlockId,
         blocks: Bytes,
     },
-    /// The sender holds no block from `first` up to `next_index`.
+    /// The sender can send no block from `first` up to `next_index`.
     BlockUnavailable {
         first: BlockId,
         next_index: u64,
+        /// Whether it has them in cold storage. Otherwise it lacks them.
+        is_cold: bool,
         /// What the sender's disk has for `first`. The requester can verify a tile by itself.
         unconfirmed_tile: Option<Bytes>,
     },

@@ -193,6 +193,7 @@ impl Node {
                     unreadable_blocks.filter(|&id| !missing_blocks.contains(id)).count();
                 status.missing_block_count =
                     missing_blocks.iter().map(|(_, indexes)| indexes.end - indexes.start).sum();
+                status.lacks_history = incarnation.block_transfer.lacks_history(archive);
                 match &incarnation.phase {
                     Phase::Recovering(recovery) => match recovery.find_problem() {
                         Some(problem) => (NodeRole::NeedsOperator, Some(problem.to_string())),
@@ -412,7 +413,10 @@ impl Node {
         key_set: &Signed<RegistryKeySet>,
         environment: &mut dyn Environment,
     ) {
-        if key_set.body.supersedes(&self.key_set.body)
+        // A set that is not logged may be an offline change, which follows an interrupted epoch.
+        let is_abandoned = key_set.body.has_later_epoch(&self.key_set.body)
+            && self.get_logged_key_set() == Some(&self.key_set);
+        if (is_abandoned || key_set.body.supersedes(&self.key_set.body))
             && check_key_set(key_set, &self.settings.genesis.body).is_ok()
         {
             self.adopt_key_set(key_set.clone(), environment);

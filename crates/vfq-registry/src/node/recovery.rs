@@ -15,6 +15,7 @@
 //! In (2), a majority may have lost data without knowing it. So the adopted log must also reach the
 //! end of each coordinator's copy, and the size at which the steward signed the key set. One copy
 //! suffices to confirm a write, so the node waits for every coordinator, as it does for every peer.
+//! Those are the coordinators of the adopted log, since the node's own state can be old or empty.
 //! A copy that is empty, damaged or restored does not show where the log ended, and ends no wait.
 //!
 //! If neither way is open, the steward starts a new epoch. That is a new *generation*, the high bits
@@ -30,7 +31,7 @@ use vfq_core::keys::PublicKey;
 use vfq_core::sync::Nonce;
 
 use super::count_ticks;
-use crate::state_machine::LogPosition;
+use crate::state_machine::{LogEnd, LogPosition};
 use crate::storage::raft_log::{LogId, RaftLog};
 
 const GENERATION_SHIFT: u32 = 32;
@@ -82,7 +83,7 @@ pub(crate) struct RecoveryRequest {
 }
 
 /// A node's durable state, as it tells a recovering peer.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RecoveryReport {
     /// Changes whenever the node reloads its disk, which is the only time that it can lose data.
     pub incarnation: Nonce,
@@ -92,7 +93,7 @@ pub(crate) struct RecoveryReport {
     pub last_id: LogId,
     pub phase: ReportedPhase,
     /// The end of the log with `last_id`.
-    pub position: LogPosition,
+    pub log_end: LogEnd,
     /// The end of the longest copy that the node knows of.
     pub copied_position: LogPosition,
     /// The result of [`needs_copies`] for that log.
@@ -128,8 +129,8 @@ pub(crate) enum RecoveryProblem {
     )]
     MissingNodes(BTreeSet<usize>),
     #[error(
-        "{0} of the coordinators have not reported complete copies of the log; start them, or, if \
-         they or their copies cannot return, run `vfq steward recover`"
+        "{0} of the coordinators have not reported complete copies of the log; start them, and have \
+         any `join` that knows no current node; if they or their copies cannot return, run `vfq steward recover`"
     )]
     MissingCoordinators(usize),
     #[error(
@@ -160,10 +161,8 @@ pub(super) struct Recovery {
     /// The incarnations in the previous complete round.
     previous_incarnations: Vec<Nonce>,
     has_lost_entries: bool,
-    /// The coordinators that have not reported their copies.
-    silent_coordinators: BTreeSet<PublicKey>,
-    /// The coordinators that have not reported complete copies.
-    unproved_coordinators: BTreeSet<PublicKey>,
+    /// The keys that have reported copies, and whether each copy is complete.
+    reported_copies: BTreeMap<PublicKey, bool>,
     /// What the steward had seen when it signed the latest key set, or `None` if that is closed.
     key_set_position: Option<LogPosition>,
     tick_count: u64,
@@ -174,9 +173,8 @@ impl Recovery {
         node_index: usize,
         key_set: &RegistryKeySet,
         nonce: Nonce,
-        (log, position): (RaftLog, LogPosition),
+        (log, log_end): (RaftLog, LogEnd),
         lost_id: LogId,
-        coordinator_keys: Vec<PublicKey>,
         format_version: FormatVersion,
     ) -> Self {
         Self {
@@ -188,7 +186,7 @@ impl Recovery {
                 term: log.hard_state.term,
                 last_id: log.get_last_id(),
                 phase: ReportedPhase::Recovering { lost_id },
-                position,
+                log_end,
                 copied_position: LogPosition::default(),
                 needs_copies: needs_copies(&log, format_version),
             },
@@ -197,8 +195,7 @@ impl Recovery {
             reports: BTreeMap::new(),
             previous_incarnations: Vec::new(),
             has_lost_entries: false,
-            silent_coordinators: coordinator_keys.iter().copied().collect(),
-            unproved_coordinators: coordinator_keys.into_iter().collect(),
+            reported_copies: BTreeMap::new(),
             key_set_position: Some(LogPosition::default()),
             tick_count: 0,
         }
@@ -211,10 +208,7 @@ impl Recovery {
         position: LogPosition,
         is_complete: bool,
     ) {
-        self.silent_coordinators.remove(&coordinator_key);
-        if is_complete {
-            self.unproved_coordinators.remove(&coordinator_key);
-        }
+        *self.reported_copies.entry(coordinator_key).or_default() |= is_complete;
         self.own_report.copied_position = self.own_report.copied_position.max(position);
     }
 
@@ -228,7 +222,12 @@ impl Recovery {
     }
 
     pub fn get_report(&self) -> RecoveryReport {
-        self.own_report
+        self.own_report.clone()
+    }
+
+    /// Iterates over the keys of the coordinators in every reported log.
+    pub fn iter_coordinator_keys(&self) -> impl Iterator<Item = PublicKey> {
+        self.iter_reports().flat_map(|report| report.log_end.coordinators.as_flattened()).copied()
     }
 
     /// Advances time, and returns the request to send to all peers, if one is due.
@@ -272,7 +271,8 @@ impl Recovery {
         if self.has_lost_entries {
             return Some(RecoveryProblem::LostEntries);
         }
-        let unproved_count = self.unproved_coordinators.len();
+        let latest = self.iter_reports().max_by_key(|report| report.last_id)?;
+        let unproved_count = self.count_awaited_copies(&latest.log_end, true);
         (unproved_count > 0).then_some(RecoveryProblem::MissingCoordinators(unproved_count))
     }
 
@@ -299,9 +299,9 @@ impl Recovery {
                 self.reports.get(&peer).filter(|ReceivedReport { report, round, .. }| {
                     (*round, report.key_set_sequence) == (self.request.round, self.key_set.sequence)
                 })?;
-            reports.push((peer, received.report));
+            reports.push((peer, received.report.clone()));
         }
-        reports.push((self.node_index, self.own_report));
+        reports.push((self.node_index, self.get_report()));
         self.request.round += 1;
 
         // The reports of one round are made at different times, so an entry can move from a node
@@ -314,21 +314,34 @@ impl Recovery {
         let is_active = self.has_quorum(iter_reports(), RecoveryReport::is_active);
 
         // `max_by_key` returns the last maximum, so this node's own log wins a tie.
-        let &(source, RecoveryReport { last_id, position, needs_copies, .. }) =
+        let &(source, RecoveryReport { last_id, ref log_end, needs_copies, .. }) =
             reports.iter().max_by_key(|(_, report)| report.last_id)?;
         let copied_position = reports.iter().map(|(_, report)| report.copied_position).max();
         self.has_lost_entries = self
             .has_quorum(iter_reports(), |report| report.has_lost_entries_after(last_id))
-            || Some(position) < copied_position.max(self.key_set_position);
-        let awaits_copy = match needs_copies {
-            true => !self.unproved_coordinators.is_empty(),
-            false => !self.silent_coordinators.is_empty() && self.tick_count < COPY_TIMEOUT_TICKS,
-        };
+            || Some(log_end.position) < copied_position.max(self.key_set_position);
+        let awaits_copy = self.count_awaited_copies(log_end, needs_copies) > 0
+            && (needs_copies || self.tick_count < COPY_TIMEOUT_TICKS);
         if !is_stable || is_active || self.has_lost_entries || awaits_copy {
             return None;
         }
         let term = reports.iter().map(|(_, report)| report.term).max()?;
         Some((source, RecoveryTarget { nonce: self.request.nonce, term, last_id }))
+    }
+
+    /// Returns how many coordinators of `log_end` have reported no copy, or no complete one.
+    fn count_awaited_copies(&self, log_end: &LogEnd, must_be_complete: bool) -> usize {
+        let has_reported = |key| {
+            self.reported_copies
+                .get(key)
+                .is_some_and(|&is_complete| is_complete || !must_be_complete)
+        };
+        log_end.coordinators.iter().filter(|keys| !keys.iter().any(has_reported)).count()
+    }
+
+    /// Iterates over the latest report of each peer, and then this node's.
+    fn iter_reports(&self) -> impl Iterator<Item = &RecoveryReport> {
+        self.reports.values().map(|received| &received.report).chain([&self.own_report])
     }
 
     /// Returns whether the `reports` of a majority of the voters satisfy `predicate`.
@@ -384,7 +397,6 @@ mod tests {
             NONCE,
             Default::default(),
             LogId::default(),
-            Vec::new(),
             FormatVersion::CURRENT,
         )
     }
@@ -397,7 +409,7 @@ mod tests {
             term,
             last_id: LogId { term: last_term, index },
             phase,
-            position: LogPosition::default(),
+            log_end: LogEnd::default(),
             copied_position: LogPosition::default(),
             needs_copies: true,
         }
@@ -408,7 +420,7 @@ mod tests {
         recovery: &mut Recovery,
         reports: &[RecoveryReport],
     ) -> Option<(usize, RecoveryTarget)> {
-        for (peer, &report) in (1..).zip(reports) {
+        for (peer, report) in (1..).zip(reports.iter().cloned()) {
             recovery.add_report(peer, NONCE, recovery.request.round, report);
         }
         recovery.find_target()
@@ -427,11 +439,26 @@ mod tests {
     }
 
     #[test]
+    fn waits_for_either_key_of_each_coordinator_of_the_adopted_log() {
+        let [old_key, new_key, other_key] = [1, 2, 3].map(|byte| PublicKey([byte; 32]));
+        for (key, expected) in [(old_key, true), (new_key, true), (other_key, false)] {
+            let mut recovery = start_recovery();
+            let mut reports = [7, 8, 7, 7].map(|index| build_report(1, 3, 3, index));
+            reports[0].log_end.coordinators = vec![[other_key; 2]];
+            reports[1].log_end.coordinators = vec![[old_key, new_key]];
+            run_round(&mut recovery, &reports);
+            assert!(recovery.iter_coordinator_keys().any(|admitted| admitted == key));
+            recovery.record_copy(key, LogPosition::default(), true);
+            assert_eq!(run_round(&mut recovery, &reports).is_some(), expected);
+        }
+    }
+
+    #[test]
     fn ignores_a_report_for_an_earlier_incarnation() {
         let mut recovery = start_recovery();
         let phase = ReportedPhase::Active { has_applied_nonce: true, has_latest_voters: true };
         let report = RecoveryReport { phase, ..build_report(1, 3, 3, 7) };
-        recovery.add_report(1, Nonce([9; 32]), 0, report);
+        recovery.add_report(1, Nonce([9; 32]), 0, report.clone());
         assert_eq!(recovery.find_target(), None);
         assert!(run_round(&mut recovery, &[report]).is_some());
     }
@@ -443,7 +470,8 @@ mod tests {
             [(9, 3, true), (10, 3, false), (9, get_first_term(1), false)]
         {
             let mut recovery = start_recovery();
-            let mut reports = [RecoveryReport { position, ..build_report(1, 3, 3, 7) }; 4];
+            let log_end = LogEnd { position, ..LogEnd::default() };
+            let mut reports = vec![RecoveryReport { log_end, ..build_report(1, 3, 3, 7) }; 4];
             (reports[3].copied_position.tree_size, reports[3].term) = (copied_size, term);
             run_round(&mut recovery, &reports);
             assert_eq!(run_round(&mut recovery, &reports).is_some(), expected);

@@ -1,5 +1,7 @@
 //! A node's answers to the holders of log copies, and its part in the start of a new epoch.
 
+use std::collections::BTreeSet;
+
 use vfq_core::checkpoint::SignedCheckpoint;
 use vfq_core::keys::PublicKey;
 use vfq_core::sync::PrefixProof;
@@ -39,6 +41,7 @@ impl Node {
                 is_copy_stated,
                 is_copy_complete,
                 slow_node_indexes,
+                ..
             } => {
                 match &mut incarnation.phase {
                     Phase::Active(replica) if !is_steward => replica.handle_coordinator_report(
@@ -61,6 +64,7 @@ impl Node {
                     epoch_number: logged_epoch.number.max(get_epoch_number(term)),
                     key_set: is_steward.then(|| self.key_set.clone()),
                     is_fetching_blocks: incarnation.block_transfer.is_fetching_blocks(archive),
+                    missing_blocks: archive.get_missing_blocks(),
                     lost_blocks,
                 })))
             }
@@ -119,10 +123,16 @@ impl Node {
         Ok(CopyResponse::Done)
     }
 
-    /// Returns the keys of the coordinators in the node's applied state, which may be old.
+    /// Returns the keys of the coordinators in the node's applied state, which may be old, and in the
+    /// logs that its recovery knows of.
     pub fn list_coordinator_keys(&self) -> Vec<PublicKey> {
-        let machine = self.incarnation.as_ref().map(|incarnation| &incarnation.store.machine);
-        machine.map(|machine| machine.list_coordinator_keys()).unwrap_or_default()
+        let Ok(incarnation) = &self.incarnation else { return Vec::new() };
+        let mut keys =
+            BTreeSet::from_iter(incarnation.store.machine.get_coordinator_keys().into_values());
+        if let Phase::Recovering(recovery) = &incarnation.phase {
+            keys.extend(recovery.iter_coordinator_keys());
+        }
+        Vec::from_iter(keys)
     }
 
     fn run_command(

@@ -21,7 +21,8 @@ pub(super) fn prove_attestations(
     log: &SealedLog,
     AttestationRequest { rounds, known_sizes }: &AttestationRequest,
 ) -> Result<AttestationProofs, RequestError> {
-    let (size, tiles) = (log.get_size(), TileReader::new(&log.archive));
+    let archive = log.archive.include_cold_storage();
+    let (size, tiles) = (log.get_size(), TileReader::new(&archive));
     if rounds.len().max(known_sizes.len()) > MAX_ATTESTED_ROUNDS {
         let reason = format!("rounds or known_sizes has more than {MAX_ATTESTED_ROUNDS} elements");
         return Err(RequestError::Invalid(reason));
@@ -34,7 +35,7 @@ pub(super) fn prove_attestations(
     for indexes in log.sealed.state.find_attestations(rounds) {
         let mut size_bytes = 0;
         for index in indexes {
-            let bundle = log.archive.read_bundle(index..index + 1)?;
+            let bundle = archive.read_bundle(index..index + 1)?;
             let leaf = split_bundle(&bundle).next().unwrap_or_default();
             let Ok(Some(Entry::Write(Write::Attest(signed)))) =
                 EntryDecoder::default().push_leaf(leaf)

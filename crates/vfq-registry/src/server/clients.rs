@@ -117,6 +117,9 @@ async fn serve_client(
         Request::SealNonces(root) if !is_certifier => {
             submit_nonce_root(&driver, client_key, root).boxed()
         }
+        Request::GetKeySet => {
+            ready(Ok(Response::KeySet(driver.key_set.borrow().clone().into()))).boxed()
+        }
         _ if (is_certifier || is_recovery) && !is_certifier_request(&request) => {
             ready(Err(RequestError::Forbidden)).boxed()
         }
@@ -251,8 +254,8 @@ async fn prove_consistency(driver: &DriverHandle, old_size: u64, new_size: u64) 
             "new_size {new_size} exceeds the node's tree size {tree_size}"
         )));
     }
-    // The tile at `old_size` may be in cold storage.
-    let prove = move || PrefixProof::build(&TileReader::new(&log.archive), old_size, new_size);
+    let archive = log.archive.include_cold_storage();
+    let prove = move || PrefixProof::build(&TileReader::new(&archive), old_size, new_size);
     let proof = tokio::task::spawn_blocking(prove).await;
     Ok(Response::Consistency(proof.map_err(|_| build_out_of_service_error())??))
 }

@@ -62,6 +62,8 @@ pub(super) struct DriverHandle {
     genesis_key: PublicKey,
     /// The coordinators that the node admits while it has no checkpoint.
     pub coordinator_keys: watch::Receiver<Vec<PublicKey>>,
+    /// The epoch and the tree size of the longest copy that a coordinator has reported.
+    pub copy_end: Arc<Mutex<(u32, u64)>>,
     pub status: watch::Receiver<NodeStatus>,
     pub key_set: watch::Receiver<Signed<RegistryKeySet>>,
     pub latest_log: watch::Receiver<Option<Arc<SealedLog>>>,
@@ -141,6 +143,7 @@ pub(super) fn start_driver(
         round_requests: request_sender,
         genesis_key: settings.genesis.body.steward_key,
         coordinator_keys: environment.coordinator_keys.subscribe(),
+        copy_end: Arc::default(),
         status: environment.status.subscribe(),
         key_set: environment.key_set.subscribe(),
         latest_log: environment.latest_log.subscribe(),

@@ -54,7 +54,9 @@ async fn answer_request(driver: &DriverHandle, path: String) -> Response {
             "the path must be /status, /checkpoint, /key-set or a tile",
         );
     };
-    match tokio::task::spawn_blocking(move || read_tile(&log.archive, tile)).await {
+    match tokio::task::spawn_blocking(move || read_tile(&log.archive.include_cold_storage(), tile))
+        .await
+    {
         Ok(Ok(bytes)) => build_immutable_response(bytes),
         Ok(Err(error @ ArchiveError::OutOfRange)) => {
             build_message_response(StatusCode::NOT_FOUND, error)

@@ -15,7 +15,7 @@ use super::service_state::{RequestResult, build_out_of_service_error};
 use crate::archive::block_id::BlockId;
 use crate::archive::split_bundle;
 use crate::log_copy::messages::MAX_BLOCK_COUNT;
-use crate::log_copy::{CopyRequest, CopyResponse};
+use crate::log_copy::{CopyRequest, CopyResponse, UncopiedBlocks};
 use crate::state_machine::SealedLog;
 
 pub(super) struct CopyService {
@@ -36,6 +36,21 @@ impl CopyService {
         let input = match CopyRequest::decode(&bytes)? {
             CopyRequest::ReadSnapshot => {
                 return Ok(CopyResponse::Snapshot(Some(Box::new((&*get_log()?).into()))).into());
+            }
+            CopyRequest::ReadUncopiedLog => {
+                let (log, (_, copied_size)) = (get_log()?, *self.driver.copy_end.lock());
+                let read = move || {
+                    let blocks = UncopiedBlocks::read(&log.archive, copied_size);
+                    CopyResponse::UncopiedLog(Box::new((&*log).into()), blocks).into()
+                };
+                return tokio::task::spawn_blocking(read)
+                    .await
+                    .map_err(|_| build_out_of_service_error());
+            }
+            request @ CopyRequest::Report { copy_end, .. } => {
+                let mut longest = self.driver.copy_end.lock();
+                *longest = copy_end.max(*longest);
+                Input::Copy(self.client_key, request, reply)
             }
             CopyRequest::ReadBlocks { first, epoch_number } => {
                 return read_blocks(get_log()?, first, epoch_number).await;
@@ -78,9 +93,9 @@ fn read_root(
     log: &SealedLog,
     log_index: u64,
 ) -> Result<Option<Box<Signed<OwnerRoot>>>, RequestError> {
-    let mut decoder = EntryDecoder::default();
+    let (mut decoder, archive) = (EntryDecoder::default(), log.archive.include_cold_storage());
     for index in log_index..log.get_checkpoint().body.size {
-        let bundle = log.archive.read_bundle(index..index + 1);
+        let bundle = archive.read_bundle(index..index + 1);
         let bundle = bundle.map_err(|error| RequestError::Unavailable(error.to_string()))?;
         match decoder.push_leaf(split_bundle(&bundle).next().unwrap_or_default()) {
             Ok(None) => {}

@@ -26,8 +26,8 @@ use crate::node::message::PeerMessage;
 const MAX_QUEUED_MESSAGES: usize = 1024;
 const MAX_UNSENT_BYTES: usize = 64 << 20;
 
-/// The limit for a [`PeerHandshake`].
-const MAX_HELLO_BYTES: usize = 64 << 10;
+/// A [`PeerHandshake`] has the size of the write that installs its key set.
+const MAX_HELLO_BYTES: usize = vfq_core::entry::MAX_WRITE_BYTES;
 
 /// A message can hold a snapshot of the whole state.
 const MAX_MESSAGE_BYTES: usize = vfq_protocol::limits::MAX_SERVER_FRAME_BYTES;

@@ -318,6 +318,7 @@ impl Cluster {
                     ) {
                         for key in coordinator_keys {
                             let report = CopyRequest::Report {
+                                copy_end: (0, 0),
                                 checkpoint: None,
                                 is_copy_stated: true,
                                 is_copy_complete: true,

@@ -24,6 +24,7 @@ fn take_copy(cluster: &mut Cluster) -> Result<SignedSnapshot, Violation> {
 fn report_copy(cluster: &mut Cluster, copy: &SignedSnapshot) -> Result<(), Violation> {
     let checkpoint = Some(Box::new(copy.get_checkpoint().clone()));
     let report = CopyRequest::Report {
+        copy_end: (0, 0),
         checkpoint,
         is_copy_stated: true,
         is_copy_complete: true,

@@ -254,7 +254,7 @@ fn start_recovery_from(
         term: last_id.term,
         last_id,
         phase,
-        position: Default::default(),
+        log_end: Default::default(),
         copied_position: Default::default(),
         needs_copies: false,
     };

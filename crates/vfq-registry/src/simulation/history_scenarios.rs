@@ -58,6 +58,35 @@ fn wiped_node_completes_a_majority_before_it_has_any_block() -> Result<(), Viola
 }
 
 #[test]
+fn node_lacks_history_until_it_has_every_block_that_a_peer_may_hold() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(10, 3)?;
+    extend_history(&mut cluster)?;
+    // `restore_disk` would refuse to leave a majority without the history.
+    let erase_disk = |cluster: &mut Cluster, index: usize| {
+        cluster.kill_node(index);
+        cluster.hosts[index].disk.restore_files(Files::new());
+        cluster.start_node(index);
+    };
+    cluster.network.drops_blocks = true;
+    for index in [0, 1] {
+        erase_disk(&mut cluster, index);
+        cluster.run_for(3_000)?;
+        cluster.wait_for_service()?;
+    }
+    let workload = cluster.workload.take();
+    cluster.kill_node(2);
+    cluster.network.drops_blocks = false;
+    cluster.run_for(30_000)?;
+    assert!(get_status(&cluster, 0).lacks_history, "node 2 holds the blocks");
+    erase_disk(&mut cluster, 2);
+    cluster.run_for(30_000)?;
+    let status = get_status(&cluster, 0);
+    assert!(status.missing_block_count > 0 && !status.lacks_history, "{status:?}");
+    cluster.workload = workload;
+    cluster.wait_for_service()
+}
+
+#[test]
 fn wiped_node_fetches_from_several_peers_at_once_and_survives_their_failures()
 -> Result<(), Violation> {
     let mut cluster = Cluster::start(20, 5)?;

@@ -112,6 +112,7 @@ fn complain_about_leader(
                 Vec::from_iter(leader.filter(|_| coordinator < complaint_count));
             if !slow_node_indexes.contains(&index) {
                 let report = CopyRequest::Report {
+                    copy_end: (0, 0),
                     checkpoint: None,
                     is_copy_stated: false,
                     is_copy_complete: false,

@@ -126,6 +126,7 @@ fn key_set_of_an_earlier_epoch_supersedes_only_with_a_later_signer() {
     recovered.epoch.number = 1;
     let abandoned = RegistryKeySet { sequence: 2, ..first.clone() };
     assert!(abandoned.supersedes(&first) && !abandoned.supersedes(&recovered));
+    assert!(!recovered.supersedes(&abandoned) && !recovered.is_replaced_by(&abandoned));
     let rotation = registry.build_rotation(1, &[derive_key("steward", 0)], 0);
     let Write::InstallKeySet(rotated) = rotation else { unreachable!() };
     assert!(rotated.body.supersedes(&recovered));

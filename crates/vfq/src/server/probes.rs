@@ -43,6 +43,12 @@ impl Probe for Registry {
             bail!(problem);
         }
         ensure!(status.role != NodeRole::Recovering, "the node is recovering");
+        ensure!(
+            !status.lacks_history,
+            "the node has yet to fetch {} blocks of the log; start every other node, and link any \
+             archive with `vfq registry archive`",
+            status.missing_block_count
+        );
         check_checkpoint(status.checkpoint_size.unwrap_or(0), self.get_checkpoint_age())
     }
 
