@@ -84,6 +84,12 @@ pub enum OwnerError {
     /// A job has panicked.
     #[error("{0}")]
     Internal(String),
+    #[error(
+        "the registry has lost this owner's later roots, and the logged one holds rows that have \
+         since been erased; the stored rows are intact, so restore no backup, and ask the steward \
+         to run vfq owner reset"
+    )]
+    ErasedRoot,
 }
 
 impl From<Panic> for OwnerError {

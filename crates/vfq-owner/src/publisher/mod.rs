@@ -271,6 +271,18 @@ impl Publisher {
         Ok(())
     }
 
+    /// Fails if the logged root commits to erased rows, which explains why they do not reproduce it.
+    /// An erasure follows a logged compaction, so only a registry that has lost writes has such a root.
+    async fn check_erasure(&mut self) -> Result<(), OwnerError> {
+        let Some(root) = &self.base.root else { return Ok(()) };
+        let purged_count = root.counters.purged_count;
+        let check = move |context: &Context| {
+            let erased_count = context.access_rows(|store| store.get_erased_count());
+            if purged_count < erased_count { Err(OwnerError::ErasedRoot) } else { Ok(()) }
+        };
+        self.context.run_job(Queue::Disk, check).await
+    }
+
     /// Otherwise an answer must list the owner as excluded, and not count a part of its loads.
     fn has_confirmed_loads(&self, root: &OwnerRoot) -> bool {
         get_position(root).covers(self.confirmed_position)
@@ -308,7 +320,10 @@ impl Publisher {
     }
 
     /// Damage that a read has found makes the row store verify everything again.
-    async fn handle_failure(&mut self, error: OwnerError) {
+    async fn handle_failure(&mut self, mut error: OwnerError) {
+        if error == OwnerError::RowCommitmentMismatch {
+            error = self.check_erasure().await.err().unwrap_or(error);
+        }
         if error == OwnerError::Stopped {
             return pending().await;
         }

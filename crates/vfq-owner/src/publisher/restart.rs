@@ -42,6 +42,7 @@ impl Publisher {
         {
             let versions = self.restore_versions(state, vec![root.clone()]).await?;
             let Some(version) = versions.into_iter().next() else {
+                self.check_erasure().await?;
                 let reject =
                     |context: &Context| Ok(context.access_rows(RowStore::reject_retractions)?);
                 self.context.run_job(Queue::Disk, reject).await?;

@@ -11,8 +11,10 @@ use vfq_protocol::proofs::MissingReason;
 use vfq_replica::testing::{TestRegistry, derive_key};
 
 use crate::coordinator::WriteHandling;
+use crate::erasure::{DAY, publish_row};
 use crate::harness::*;
 use crate::restore::{announce_integer, define_integer, restore_rows};
+use crate::retractions::Model;
 
 /// Stops `owner`, and replaces the registry with its `earlier` state.
 async fn lose_writes(network: &Network, owner: OwnerHandle, earlier: TestRegistry) {
@@ -85,4 +87,37 @@ async fn reset_that_an_epoch_has_abandoned_lets_no_backup_pass_the_next_one() {
     restore_rows(&network, &backup);
     let error = load_batch(&network.start_owner().await, &generate_batch(1)).await.err();
     assert_eq!(error, Some(OwnerError::RowsLost(RowLoss::Diverged { logged_row_count: 100 })));
+}
+
+/// The log continues from before a load, from before the retraction of one of its rows, or from
+/// before the compaction. Only the first of those roots lacks the erased row.
+#[tokio::test]
+async fn owner_asks_for_a_reset_if_the_logged_root_holds_an_erased_row() {
+    for state_index in 0..3 {
+        let network = Network::start();
+        let (owner, mut model) = (network.start_loaded_owner(&[]).await, Model::default());
+        let mut states = Vec::new();
+        for (row_count, retracted_row) in [(100, None), (2_000, None), (0, Some(500))] {
+            model.load(&owner, generate_batch(row_count), retracted_row).await.unwrap();
+            states.push(network.coordinators.read_registry(Clone::clone));
+        }
+        network.pass_time(&owner, 30 * DAY).await;
+        network.wait_for_recorded_compaction().await;
+        // Otherwise the journal could repeat the compaction, which follows the last state.
+        publish_row(&owner, &mut model).await;
+        network.pass_time(&owner, 3 * DAY).await;
+        wait_until(|| network.count_erased() == 1).await;
+        lose_writes(&network, owner, states.swap_remove(state_index)).await;
+
+        let owner = network.start_owner().await;
+        if state_index > 0 {
+            let get_error = || owner.get_status().publication_error;
+            wait_until(|| get_error().is_some() || owner.get_status().row_loss.is_some()).await;
+            assert_eq!(get_error(), Some(OwnerError::ErasedRoot.to_string()), "{state_index}");
+            assert_eq!(owner.get_status().retained_version_count, 0);
+            network.submit_action(Action::ResetOwner(OWNER));
+        }
+        wait_until(|| owner.get_status().is_ready).await;
+        network.assert_live_rows(&model).await;
+    }
 }
