@@ -8,7 +8,7 @@ are those of its time. [Benchmarks](../docs/benchmarks.md) has the current ones.
 | Proofs | [Tree layout](tree-layout.md), [view map](view-map.md), [homomorphic commitments](homomorphic-commitments.md), [verification speed](verification-speed.md), [verifier review](verifier-review.md), [delta proofs](delta-proofs.md), [most-frequent codes](most-frequent-codes.md) |
 | Row proofs | [Protocol](row-proofs.md), [review](row-proof-review.md), [commitments](row-commitments.md), [when to require one](proof-rule.md), [the cost of that rule](proof-rule-cost.md), [latency](proof-latency.md), [overlap](proof-overlap.md), [small proofs](small-proofs.md), [shared proofs](shared-proofs.md), [withheld proofs](withheld-proofs.md), [reference verifier](reference-verifier.md), [retractions](retraction-proofs.md), [their review](retraction-proof-review.md), [patients](patient-proofs.md), [certificates](certificates.md), [Certified files](certified-files.md), [certifiers](certifiers.md), [their review](certifiers-review.md), [certification under load](certification-under-load.md), [the cost of certificates](certificate-costs.md), [reports of overdue owners](overdue-reports.md), [the priority of certificates](certificate-priority.md), [retractions in one certificate](retractions-in-a-span.md), [predicted proofs](predicted-proofs.md) |
 | Views | [Default catalog](catalog.md), [on-demand views](on-demand-views.md), [tree memory](tree-memory.md), [their removal](removing-views.md), [from the owner](owner-without-views.md), [old answers](legacy-formats.md) |
-| The query path | [The client's machine](query-machine.md), [the coordinator's machine](lane-machine.md), [the owner's data plane](owner-data-plane.md), [entries and admission](round-admission.md), [checks and evidence](result-evidence.md), [root summaries](root-summaries.md), [a third coordinator](third-coordinator.md), [the simulation](query-path-simulation.md), [the review](query-path-review.md), [the roofline of one machine](one-machine-roofline.md), [full size](full-size.md), [where the time goes](where-the-time-goes.md), [pins](pins.md), [overload and slow parties](slow-parties.md), [bytes of a slow lane](slow-lanes.md), [late owners](late-owners.md), [paused machines](noisy-machines.md), [the length of rounds](round-length.md), [the commit of an entry](commit-path.md), [deadlines of requests](request-deadlines.md), [large results](large-results.md), [the session file](session-file-cost.md), [the feed to certifiers](feed-bursts.md), [a cache of freed blocks](block-cache.md) |
+| The query path | [The client's machine](query-machine.md), [the coordinator's machine](lane-machine.md), [the owner's data plane](owner-data-plane.md), [entries and admission](round-admission.md), [checks and evidence](result-evidence.md), [root summaries](root-summaries.md), [a third coordinator](third-coordinator.md), [the simulation](query-path-simulation.md), [the review](query-path-review.md), [the roofline of one machine](one-machine-roofline.md), [full size](full-size.md), [where the time goes](where-the-time-goes.md), [pins](pins.md), [the progress of a study](study-progress.md), [overload and slow parties](slow-parties.md), [bytes of a slow lane](slow-lanes.md), [late owners](late-owners.md), [paused machines](noisy-machines.md), [the length of rounds](round-length.md), [the commit of an entry](commit-path.md), [deadlines of requests](request-deadlines.md), [large results](large-results.md), [the session file](session-file-cost.md), [the feed to certifiers](feed-bursts.md), [a cache of freed blocks](block-cache.md) |
 | Statements and scans | [Row index](row-index.md), [cell encoding](cell-encoding.md), [order statistics](order-statistics.md), [outer `SELECT`s](outer-select.md), [patients in SQL](patient-sql.md), [masking](masking.md) |
 | Earlier query paths | [Rounds](rounds.md), [their overload](overload-of-rounds.md), [owner's CPU](owner-cpu.md), [analyst's CPU](analyst-cpu.md), [fan-out](fan-out.md), [client retries](client-retry.md), [state sync](state-sync.md), [tail latency](tail-latency.md), [overload](overload.md) |
 | Owners | [Storage](owner-storage.md), [reading files](ingest.md), [repeated rows](repeated-rows.md), [aggregation](aggregation.md), [restart](restart.md), [load modes](load-modes.md), [loads that change no row](rowless-loads.md), [misreads of whole files](file-patterns.md), [reading declared loads](declared-loads-reader.md), [retraction and erasure](retraction-in-the-owner.md), [certificates and their admission](certificates-at-the-owner.md), [lost loads](lost-loads.md), [opt-outs and spellings](opt-outs-and-spellings.md), [identities of inputs](input-identities.md), [wrong input that equals correct input](undecidable-input.md) |

@@ -86,14 +86,3 @@ def known_issue_first_batch_on_a_slow_link_waits(network, is_control):
         futures = [executor.submit(run_query, index) for index in range(table_count)]
     errors = [error for future in futures if (error := future.exception())]
     return not errors, f"{len(errors)} of {table_count} tables failed: {errors}"
-
-
-@declare_issue(r"exit code 5.*did not answer within 60s: 0 \(", on_request="slow")
-def known_issue_result_of_one_owner_arrives_at_a_pin_on_a_slow_link(network, is_control):
-    """A query at a pin divides its owners among rounds, but never one owner's result."""
-    create_slow_network(network, 1, "query", table_seconds=3 if is_control else 15)
-    network.create_pin()
-    flags = ["--pin=study", "--max-unproved-share=1", "--timeout=60", "--format=csv"]
-    flags.append(f"--config={network.get_config('alice')}")
-    exit_code = network.start_process("query", "query", *flags, TABLE_SQL.format(0)).wait()
-    return exit_code == 0, f"exit code {exit_code}: {network.read_log('query')[-400:]}"

@@ -187,8 +187,9 @@ impl Closing<'_> {
     async fn find_history(&self) -> Option<History> {
         let Self { context, number, first_round, .. } = *self;
         let read_history = |directory: std::path::PathBuf| {
-            let trust = context.trust.clone();
-            self.run_job(move || History::read(&directory, &trust, number, first_round))
+            let (trust, epoch) =
+                (context.trust.clone(), self.latest.catalog().key_set().body.epoch.number);
+            self.run_job(move || History::read(&directory, &trust, number, first_round, epoch))
         };
         let own = read_history(context.log_directory.clone()).await;
         if own.as_ref().is_some_and(|history| history.is_complete) {

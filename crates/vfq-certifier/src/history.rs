@@ -25,6 +25,8 @@ use crate::log::{LogRecord, Replay, read_segment};
 /// A verified part of the log without gaps, up to the first seal at which the period is closed.
 pub struct History {
     pub period: PeriodNumber,
+    /// An epoch whose log is known to include the part.
+    pub epoch: u32,
     /// The period's rounds within the part.
     pub log_range: Range<u64>,
     /// Whether the part has all of the period's rounds.
@@ -70,18 +72,24 @@ pub fn select_segments(sizes: &[u64], first_round: RoundId) -> &[u64] {
 
 impl History {
     /// Replays the segments in `directory`. Returns `None` if they have no round of `period`, or do
-    /// not reach its closing seal.
+    /// not lead through its closing seal into `epoch`.
     pub fn read(
         directory: &Path,
         trust: &Trust,
         period: PeriodNumber,
         first_round: RoundId,
+        epoch: u32,
     ) -> Option<Self> {
+        let get_epoch = |replay: &Replay| replay.sealed.checkpoint.signed.epoch_number();
         let mut run: Option<(Replay, Collector)> = None;
         for &size in select_segments(&list_numbers(directory), first_round) {
             read_segment(directory, size, |record| {
                 match (record, &mut run) {
-                    (_, Some((_, Collector { end: Some(_), .. }))) => return None,
+                    (_, Some((replay, Collector { end: Some(_), .. })))
+                        if get_epoch(replay) >= epoch =>
+                    {
+                        return None;
+                    }
                     (LogRecord::Snapshot(snapshot), Some((replay, _)))
                         if snapshot.0.signed.body == replay.sealed.checkpoint.signed.body => {}
                     (LogRecord::Snapshot(snapshot), _) => {
@@ -101,12 +109,14 @@ impl History {
         }
         let (replay, Collector { first_index, entries, roots, end, .. }) = run?;
         replay.verify_checkpoint(trust).ok()?;
+        let epoch = Some(get_epoch(&replay)).filter(|&number| number >= epoch)?;
         let (state, log_root) = end?;
         let (_, rounds, _) = state.list_periods().find(|(number, ..)| *number == period)?;
         let log_range = rounds.start().0.max(first_index)..rounds.end().0.saturating_add(1);
         let is_complete = first_index <= rounds.start().0;
         (!log_range.is_empty()).then_some(Self {
             period,
+            epoch,
             log_range,
             is_complete,
             state,

@@ -122,13 +122,13 @@ impl PeriodBuilder {
                 self.write_listing(owner, &mut file.lock(), (scans, is_covered))?,
             ))
         });
-        let History { period, log_range, state, log_root, entries, .. } = &self.history;
+        let History { period, epoch, log_range, state, log_root, entries, .. } = &self.history;
         let outcomes = entries.iter().enumerate();
         let outcomes =
             outcomes.map(|(at, it)| (it.entry.coordinator, it.index, failed.contains(&at)));
         let manifest = Manifest {
             listings: listings.collect::<Result<_, _>>()?,
-            epoch: (state.network(), state.catalog().key_set().body.epoch.number),
+            epoch: (state.network(), *epoch),
             scope: Attestation {
                 certifier: MemberId(0),
                 public_key: PublicKey([0; 32]),

@@ -17,14 +17,12 @@ use vfq_protocol::certification::{
 };
 use vfq_protocol::{Request, RequestError, Response};
 use vfq_report::third_party::Summary;
+use vfq_verify::answer::logged::MAX_SUMMARIZED_GROUPS;
 
 use crate::context::Context;
 
 /// The time after which an analyst's connection is closed, which frees its upload.
 const CONNECTION_LIFETIME: Duration = Duration::from_secs(3_600);
-
-/// The most groups in all scans of a file. Each takes a few hundred bytes of memory.
-const MAX_GROUP_COUNT: usize = 1 << 22;
 
 /// The resources that all analysts share.
 #[derive(Clone)]
@@ -73,8 +71,11 @@ pub async fn serve_analyst(context: Arc<Context>, limits: SummaryLimits, connect
         let verification = tokio::task::spawn_blocking(move || {
             let (Upload { content, permit: _bytes }, _permit) = (upload, permit);
             let summary = run_on_request_threads(|| {
-                let answer =
-                    verify_limited_file(content.into(), &context.trust, Some(MAX_GROUP_COUNT));
+                let answer = verify_limited_file(
+                    content.into(),
+                    &context.trust,
+                    Some(MAX_SUMMARIZED_GROUPS),
+                );
                 let answer = answer.map_err(|error| error.to_string())?;
                 Summary::new(&answer, part.min_cell_count).map_err(|it| it.to_string())
             })??;

@@ -93,7 +93,7 @@ impl Answer {
     }
 
     /// Returns only the statement with `index`, over the same owners, so that saving it discloses
-    /// nothing of the others. Returns `None` for a group that already has its file.
+    /// nothing of the others. Returns `None` for a study, and for a group that was read from a file.
     pub fn select_statement(&self, index: usize) -> Option<Self> {
         match &self.origin {
             _ if self.tables().len() == 1 => Some(self.clone()),
@@ -106,7 +106,12 @@ impl Answer {
                     ..*self
                 })
             }
-            Origin::Logged { .. } | Origin::File { .. } => None,
+            Origin::Logged { logged, key } => {
+                let (logged, verified) = logged.select_statement(self, index)?;
+                let origin = Origin::Logged { logged: Arc::new(logged), key: key.clone() };
+                Some(Self { verified, origin, kept_proofs: self.kept_proofs.clone(), ..*self })
+            }
+            Origin::File { .. } => None,
         }
     }
 

@@ -107,8 +107,8 @@ pub fn verify_answer_file(content: Bytes, trust: &Trust) -> Result<Answer, Query
     verify_limited_file(content, trust, None)
 }
 
-/// Like [`verify_answer_file`]. With `max_group_count`, it rejects a file whose scans have more
-/// groups, and any of an earlier format.
+/// Like [`verify_answer_file`]. With `max_group_count`, it rejects a file in which one query has
+/// more groups or all tables have more rows, and any of an earlier format.
 pub fn verify_limited_file(
     content: Bytes,
     trust: &Trust,
@@ -125,8 +125,11 @@ pub fn verify_limited_file(
         };
         if content.starts_with(LOGGED_ANSWER_FORMAT.magic) {
             let file = decode_logged_file(&content, trust)?;
-            let (state, author) =
-                verify_state(trust, &file.state, file.pin.as_ref(), &file.author)?;
+            let state = verify_state(trust, &file.state)?;
+            let author_state = file.author_state.as_ref().map(|it| verify_state(trust, it));
+            let author =
+                find_author(author_state.transpose()?.as_ref().unwrap_or(&state), &file.author)?;
+            let state = state.select_saved_pin(trust, file.pin.as_ref()).map_err(report_invalid)?;
             let (verified, _) = file
                 .verify(trust, &state, &parse_logged_query, &mut verify_proofs, budget)
                 .map_err(report_invalid)?;
@@ -182,7 +185,9 @@ impl SavedAnswer {
     ) -> Result<(VerifiedAnswer, MemberId), QueryError> {
         let Self { author, state, policy, statements, exclusions, row_proofs, pin, .. } = self;
         validate_request(policy, statements.len()).map_err(report_invalid)?;
-        let (state, author) = verify_state(trust, &state, pin.as_ref(), &author)?;
+        let state = verify_state(trust, &state)?;
+        let author = find_author(&state, &author)?;
+        let state = state.select_saved_pin(trust, pin.as_ref()).map_err(report_invalid)?;
         let parse_statement = |statement: Statement| {
             let query = parse_query(&statement.sql, state.catalog().attributes());
             query.map(|query| (statement, query)).map_err(report_invalid)
@@ -199,7 +204,9 @@ impl SavedAnswer {
 fn decode_logged_file(content: &[u8], trust: &Trust) -> Result<LoggedAnswer, QueryError> {
     let earlier = FileFormat { version: 1, ..LOGGED_ANSWER_FORMAT };
     if has_version(content, &earlier) {
-        return Ok(decode_file(earlier, content, trust, |it: &LoggedAnswer<()>| it.author)?.into());
+        return Ok(
+            decode_file(earlier, content, trust, |it: &LoggedAnswer<(), ()>| it.author)?.into()
+        );
     }
     decode_file(LOGGED_ANSWER_FORMAT, content, trust, |it: &LoggedAnswer| it.author)
 }
@@ -231,24 +238,23 @@ fn decode_file<T: Signable + DeserializeOwned>(
     Ok(signed.body)
 }
 
-/// Verifies the `state` and the `pin` of a file, and finds the analyst that has the key `author`.
-fn verify_state(
-    trust: &Trust,
-    state: &StateUpdate,
-    pin: Option<&(PinId, StateDelta)>,
-    author: &PublicKey,
-) -> Result<(VerifiedState, MemberId), QueryError> {
+/// Verifies a `state` of a file.
+fn verify_state(trust: &Trust, state: &StateUpdate) -> Result<VerifiedState, QueryError> {
     if !matches!(state.delta.records, RecordsDelta::Summary { .. }) {
         return Err(report_invalid(DeltaError::WrongScope));
     }
     if state.prefix_proof.is_some() || state.nonce_proof.is_some() {
         return Err(report_invalid("the state has a prefix_proof or a nonce_proof"));
     }
-    let state = VerifiedState::advance(trust, None, state).map_err(report_invalid)?;
+    VerifiedState::advance(trust, None, state).map_err(report_invalid)
+}
+
+/// Returns the analyst that has the key `author` in `state`.
+fn find_author(state: &VerifiedState, author: &PublicKey) -> Result<MemberId, QueryError> {
     let Some(Principal::Analyst(analyst)) = state.find_principal(author) else {
         return Err(report_invalid(format!("the signing key {author} belongs to no analyst")));
     };
-    Ok((state.select_saved_pin(trust, pin).map_err(report_invalid)?, analyst))
+    Ok(analyst)
 }
 
 /// Verifies `inputs` on all cores, and adds the CPU time of the other threads to `worker_cpu_time`.

@@ -34,6 +34,8 @@ pub enum QueryError {
     ProofLimit(String),
     #[error("the statement is too large: {0}")]
     SizeLimit(String),
+    #[error("the certifiers refuse to summarize the file{0}")]
+    SummaryRefused(String),
     #[error("{}", .summary.describe_refusal())]
     Refused { summary: Box<AnswerSummary>, stats: Box<AnswerStats> },
     #[error("verification failed: {0}")]
@@ -98,7 +100,8 @@ pub enum PinError {
     Pending { owners: BTreeMap<OwnerId, ReportedReason>, timeout: Duration },
     #[error(
         "an answer at a pin needs all of its owners, and the disclosure limits of these forbid the \
-         statement: {}; use coarser groups, or exclude them with a condition on owner_id",
+         statement: {}; use coarser groups, or exclude them with a condition on owner_id. An owner \
+         also declines while it cannot write its query log",
         describe_owners(.0)
     )]
     Declined(BTreeSet<OwnerId>),
@@ -143,6 +146,7 @@ impl QueryError {
             | Self::InvalidRequest(_)
             | Self::ProofLimit(_)
             | Self::SizeLimit(_)
+            | Self::SummaryRefused(_)
             | Self::Input(_) => ErrorKind::Usage,
             Self::Pin(PinError::Pending { .. }) => ErrorKind::Unavailable,
             Self::Refused { .. }

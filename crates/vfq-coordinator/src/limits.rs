@@ -25,7 +25,7 @@ pub const MAX_REPLAYED_REQUESTS: usize = 1_024;
 
 /// The memory for recent rounds. Beyond it, finished ones are evicted and then replies dropped.
 pub const MAX_RESULT_MEMORY_BYTES: usize = 1 << 30;
-/// A subscription's updates are encoded only while fewer bytes than this wait for its socket.
+/// A subscription's blocks are encoded only while fewer bytes than this wait for its socket.
 pub const SUBSCRIPTION_WINDOW_BYTES: usize = 256 << 10;
 /// A subscription ends when an update has waited this long. No later answer is fresh.
 pub const MAX_UPDATE_DELAY: Duration = Duration::from_secs(10);

@@ -64,7 +64,7 @@ pub async fn serve_subscription(
         return error;
     }
     responder.send(Response::Done);
-    let mut backlog = Backlog::new(&backend.lanes.backlog_bytes);
+    let (mut backlog, mut last_blocks_bytes) = (Backlog::new(&backend.lanes.backlog_bytes), 0);
     loop {
         tokio::select! {
             update = updates.recv() => match update {
@@ -73,9 +73,15 @@ pub async fn serve_subscription(
             },
             () = async { sleep(WINDOW_POLL_INTERVAL).await }, if !backlog.queues.is_empty() => {}
         }
-        while responder.unsent_bytes() < SUBSCRIPTION_WINDOW_BYTES
-            && let Some((update, size_bytes)) = backlog.pop_update()
+        // The log proof of blocks must not wait for them, since at a pin they can take any time.
+        while let unsent_bytes = responder.unsent_bytes()
+            && unsent_bytes < 2 * SUBSCRIPTION_WINDOW_BYTES + last_blocks_bytes
+            && let Some((update, size_bytes)) =
+                backlog.pop_update(unsent_bytes < SUBSCRIPTION_WINDOW_BYTES)
         {
+            if let LaneEvent::Blocks(_) = update.event {
+                last_blocks_bytes = size_bytes;
+            }
             for response in
                 announce_blocks(&update, size_bytes).into_iter().chain([Response::Lane(update)])
             {
@@ -121,8 +127,14 @@ impl<'a> Backlog<'a> {
         }
     }
 
-    fn pop_update(&mut self) -> Option<(LaneUpdate, usize)> {
-        let mut queue = self.queues.pop_front()?;
+    /// Returns the next update of the first request. Without `allows_blocks`, it skips the requests
+    /// whose next update has blocks.
+    fn pop_update(&mut self, allows_blocks: bool) -> Option<(LaneUpdate, usize)> {
+        let index = self
+            .queues
+            .iter()
+            .position(|queue| allows_blocks || !matches!(queue[0].0.event, LaneEvent::Blocks(_)))?;
+        let mut queue = self.queues.remove(index)?;
         let (update, _, size_bytes) = queue.pop_front()?;
         self.queues.extend((!queue.is_empty()).then_some(queue));
         self.size_bytes -= size_bytes;
@@ -167,7 +179,7 @@ mod tests {
             backlog.push_update(build_update(request, index), Instant::now());
         }
         let order =
-            std::iter::from_fn(|| backlog.pop_update()).map(|(update, _)| update.lane.round.0);
+            std::iter::from_fn(|| backlog.pop_update(true)).map(|(update, _)| update.lane.round.0);
         assert_eq!(Vec::from_iter(order), [0, 3, 1, 4, 2]);
         assert_eq!(total_bytes.load(Relaxed), 0);
     }

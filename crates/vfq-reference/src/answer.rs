@@ -56,7 +56,8 @@ pub fn verify_saved_answer(file: &[u8], trust: &Trust) -> Result<Answer> {
     let signed: Signed<SavedAnswer> = decode_file(file, header)?;
     let saved = &signed.body;
     signed.verify("vfq/saved-answer/v4", trust.network(), saved.author)?;
-    let inputs = Inputs::verify(saved.author, &saved.state, &saved.pin, &saved.policy, trust)?;
+    let inputs =
+        Inputs::verify((saved.author, None), &saved.state, &saved.pin, &saved.policy, trust)?;
     let verifier = Verifier::new(&inputs, &saved.statements, &saved.exclusions)?;
     let count = saved.statements.len();
     ensure!(saved.row_proofs.len() == count, "each statement needs one list of row proofs");
@@ -83,9 +84,9 @@ pub(crate) struct Inputs<'a> {
 }
 
 impl<'a> Inputs<'a> {
-    /// Step 1.
+    /// Step 1. The author is an analyst in `author_state`, or else in `state`.
     pub fn verify(
-        author: Key,
+        (author, author_state): (Key, Option<&State>),
         state: &'a State,
         pin: &'a Option<(u32, Records)>,
         policy: &'a Policy,
@@ -93,7 +94,12 @@ impl<'a> Inputs<'a> {
     ) -> Result<Self> {
         ensure!((0.0..=1.0).contains(&policy.min_coverage), "min_coverage is outside 0 to 1");
         let current = Registry::verify(state, trust)?;
-        let author = current.find_analyst(author).context("the author is not an analyst")?;
+        let later = author_state.map(|state| Registry::verify(state, trust)).transpose()?;
+        let author = later
+            .as_ref()
+            .unwrap_or(&current)
+            .find_analyst(author)
+            .context("the author is not an analyst")?;
         let pinned = pin.as_ref().map(|pin| current.verify_pin(pin)).transpose()?;
         Ok(Self { author, checkpoint: &state.checkpoint, current, pinned, policy })
     }

@@ -1,18 +1,21 @@
 //! Waits for the attestations of a pending answer, and excludes the owners that get none.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep_until, timeout};
-use vfq_core::attestation::{LoggedAttestation, compute_deadline_delay_ms};
-use vfq_core::ids::OwnerId;
+use vfq_core::attestation::{
+    LoggedAttestation, REQUIRED_ATTESTATION_COUNT, compute_deadline_delay_ms,
+};
+use vfq_core::ids::{MemberId, OwnerId};
+use vfq_core::keys::PublicKey;
 use vfq_core::round::RoundId;
-use vfq_core::state::{Catalog, OwnerStatus};
+use vfq_core::state::{Catalog, OwnerStatus, Principal};
 use vfq_files::FileError;
 use vfq_protocol::certification::MAX_ATTESTED_ROUNDS;
-use vfq_verify::answer::logged::{Certification, CountedEntry, LoggedAnswer, LoggedGroup};
+use vfq_verify::answer::logged::{Certification, CountedEntry, LoggedAnswer};
 use vfq_verify::answer::{Finality, ReportedReason, list_overdue_owners};
 use vfq_verify::{VerifiedCheckpoint, VerifiedState};
 
@@ -35,10 +38,16 @@ struct Search<'a> {
     catalog: &'a Catalog,
     entries: &'a [CountedEntry],
     is_pinned: bool,
+    /// A registry clock that does not precede it for each round. The default is that of `catalog`.
+    round_clocks: &'a BTreeMap<RoundId, u64>,
     /// The reply with the fewest uncertified owners.
     checkpoint: VerifiedCheckpoint,
     attestations: Vec<LoggedAttestation>,
+    /// Its attestations by keys that `catalog` lacks.
+    other_attestations: Vec<LoggedAttestation>,
     certification: Certification,
+    /// The rounds of the last request that was answered, ascending.
+    asked_rounds: Vec<RoundId>,
 }
 
 impl Session {
@@ -59,7 +68,7 @@ impl Session {
         let Some(logged) = self.extract_pending_answer(answer).await? else {
             return Ok(answer.clone());
         };
-        let accepted = self.accept_logged_answer(logged.clone(), answer).await;
+        let accepted = self.accept_logged_answer(logged, state, Some(answer)).await;
         let (pending, entries) = accepted.map_err(convert_error)?;
         let timeout = timeout.unwrap_or_else(|| {
             let current = self.state();
@@ -67,8 +76,22 @@ impl Session {
                 current.catalog().clock_ms().saturating_sub(state.current_catalog().clock_ms());
             compute_default_timeout(current.catalog().limits().period_ms, age_ms)
         });
+        self.finalize_pending((&pending, &entries), &BTreeMap::new(), (start, timeout), on_progress)
+            .await
+    }
+
+    /// Finalizes the result of [`Self::accept_logged_answer`] within `timeout` after `start`.
+    pub(super) async fn finalize_pending(
+        &self,
+        (pending, entries): (&Answer, &[CountedEntry]),
+        round_clocks: &BTreeMap<RoundId, u64>,
+        (start, timeout): (Instant, Duration),
+        on_progress: Option<ProgressCallback>,
+    ) -> Result<Answer, QueryError> {
+        let (state, logged) = (&pending.summary().state, pending.get_logged());
+        let logged = logged.expect("a pending answer has its evidence");
         let owners = BTreeSet::from_iter(entries.iter().flat_map(|entry| &entry.owners));
-        let mut search = Search::new(self, &logged, state.current_catalog(), &entries)?;
+        let mut search = Search::new(self, logged, state.current_catalog(), entries, round_clocks)?;
         let report_progress = |uncertified_count| {
             let certified_count = owners.len() - uncertified_count;
             let progress = Progress::for_subject("certified owners", certified_count, owners.len());
@@ -76,17 +99,21 @@ impl Session {
         };
         search.run(start + timeout, report_progress).await?;
 
-        let Search { checkpoint, mut attestations, certification, .. } = search;
-        let Certification { used_indexes, mut uncertified, excepted_indexes, .. } = certification;
-        let mut overdue = BTreeSet::new();
-        if logged.pin.is_some() && !uncertified.is_empty() {
-            overdue = &list_overdue_owners(&self.get_recent_state().await?) & &uncertified;
-            uncertified = &uncertified - &overdue;
+        let (mut overdue, mut unattestable) = Default::default();
+        if logged.pin.is_some() && !search.certification.uncertified.is_empty() {
+            let latest = self.get_recent_state().await?;
+            overdue = &list_overdue_owners(&latest) & &search.certification.uncertified;
+            unattestable = search.list_unattestable_results(&latest);
         }
-        if !excepted_indexes.is_empty() {
+        let Search { checkpoint, mut attestations, certification, .. } = search;
+        let Certification { used_indexes, uncertified, excepted_indexes, .. } = certification;
+        let uncertified = &uncertified - &overdue;
+        if !BTreeSet::is_empty(&unattestable) {
+            return Err(FinalizationError::Unattestable(unattestable).into());
+        } else if !excepted_indexes.is_empty() {
             let excepted = entries.iter().filter(|entry| excepted_indexes.contains(&entry.index));
             let owners = excepted.flat_map(|entry| &entry.owners).copied().collect();
-            self.check_excepted_owners(&pending, &owners).await;
+            self.check_excepted_owners(pending, &owners).await;
             return Err(FinalizationError::Exception(excepted_indexes).into());
         } else if !uncertified.is_empty()
             && (logged.pin.is_some() || uncertified.len() == owners.len())
@@ -94,17 +121,17 @@ impl Session {
             let timeout = start.elapsed();
             return Err(FinalizationError::Timeout { owners: uncertified, timeout }.into());
         }
-        let mut logged = logged;
-        mark_certified(&mut logged, &pending, &uncertified);
+        let mut logged = logged.clone();
+        mark_certified(&mut logged, pending, &uncertified);
         if !overdue.is_empty() {
-            self.replace_attestations((&mut logged, &pending), &overdue, start + timeout).await?;
+            self.replace_attestations((&mut logged, pending), &overdue, start + timeout).await?;
         }
         attestations.retain(|attestation| used_indexes.contains(&attestation.index));
         logged.proofs.attestations = attestations;
         self.synchronizer().sync_after(Instant::now().into_std()).await?;
         self.synchronizer().verify_consistency([&checkpoint, self.state().checkpoint()]).await?;
         self.prove_prefixes(&mut logged, &checkpoint).await?;
-        match self.accept_logged_answer(logged, answer).await {
+        match self.accept_logged_answer(logged, state, Some(pending)).await {
             Ok((certified, _)) => Ok(certified),
             Err(error) if needs_refinement(&error) => {
                 Err(FinalizationError::NeedsRefinement(&uncertified | &overdue).into())
@@ -151,24 +178,41 @@ impl Session {
                 return Ok(None);
             }
             answer.check_certifiable().map_err(FinalizationError::Uncertifiable)?;
-            return Ok(Some(
-                self.build_logged_answer(answer, vec![LoggedGroup::new(answer)]).await?,
-            ));
+            return Ok(Some(self.convert_live_answer(answer).await?));
         };
         let finalities = answer.summary().statements.iter().filter_map(|it| it.finality);
         let has_finality = |expected| finalities.clone().any(|finality| finality == expected);
         match finalities.clone().next() {
-            _ if has_finality(Finality::Pending) && logged.author != self.key().public_key() => {
-                Err(FinalizationError::OtherAuthor.into())
-            }
             _ if has_finality(Finality::Pending) => {
-                Ok(Some(LoggedAnswer { min_cell_count: answer.min_cell_count, ..logged.clone() }))
+                let logged =
+                    LoggedAnswer { min_cell_count: answer.min_cell_count, ..logged.clone() };
+                self.adopt_authorship(logged, answer.saved_by()).await.map(Some)
             }
             Some(Finality::Uncertifiable(reason)) if !has_finality(Finality::Certified) => {
                 Err(FinalizationError::Uncertifiable(reason).into())
             }
             _ => Ok(None),
         }
+    }
+
+    /// Returns `logged`, which the analyst `author` has signed, with the session's key as its author.
+    /// After a key rotation, it then has the state that lists that key.
+    async fn adopt_authorship(
+        &self,
+        mut logged: LoggedAnswer,
+        author: Option<MemberId>,
+    ) -> Result<LoggedAnswer, QueryError> {
+        let key = self.key().public_key();
+        if logged.author == key {
+            return Ok(logged);
+        }
+        let state = self.sync().await?;
+        if author.is_none_or(|id| state.find_principal(&key) != Some(Principal::Analyst(id))) {
+            return Err(FinalizationError::OtherAuthor.into());
+        }
+        (logged.author, logged.author_state) = (key, Some(state.to_update()));
+        self.prove_prefixes(&mut logged, state.checkpoint()).await?;
+        Ok(logged)
     }
 }
 
@@ -178,11 +222,15 @@ impl<'a> Search<'a> {
         logged: &LoggedAnswer,
         catalog: &'a Catalog,
         entries: &'a [CountedEntry],
+        round_clocks: &'a BTreeMap<RoundId, u64>,
     ) -> Result<Self, QueryError> {
         let checkpoint = VerifiedCheckpoint::verify(session.trust(), &logged.proofs.checkpoint);
         Ok(Self {
             checkpoint: checkpoint.map_err(|error| QueryError::InvalidAnswer(error.to_string()))?,
             attestations: Vec::new(),
+            other_attestations: Vec::new(),
+            asked_rounds: Vec::new(),
+            round_clocks,
             certification: Certification::assess(catalog, &[], entries),
             is_pinned: logged.pin.is_some(),
             session,
@@ -203,7 +251,9 @@ impl<'a> Search<'a> {
         while let uncertified_count @ 1.. = self.certification.uncertified.len() {
             let rounds = self.select_rounds();
             let request = |link| session.request_attestations(link, catalog, &rounds, known_size);
-            if Instant::now() >= deadline || self.is_exhausted().await {
+            let next_poll_time = Instant::now() + interval;
+            let is_last = Instant::now() >= deadline;
+            if is_last || self.is_exhausted().await {
                 // One coordinator must not be able to exclude an owner by omitting attestations.
                 let table = session.synchronizer().coordinators.get_table();
                 let replies = table.get_enrolled_peers().iter().map(|peer| {
@@ -217,13 +267,24 @@ impl<'a> Search<'a> {
                     ));
                 }
                 replies.into_iter().for_each(|reply| self.add_reply(reply));
-                break;
-            }
-            let next_poll_time = Instant::now() + interval;
-            match session.ask_coordinators("no attestations", request).await {
-                Ok(reply) => self.add_reply(reply),
-                Err(error) if error.kind() == ErrorKind::Unavailable => tracing::debug!("{error}"),
-                Err(error) => return Err(error),
+                self.asked_rounds = rounds;
+                // The attestations may have revealed that further rounds fit into a request.
+                if !is_last && self.select_rounds().iter().any(|round| !self.has_asked(*round)) {
+                    continue;
+                } else if is_last || self.is_exhausted().await {
+                    break;
+                }
+            } else {
+                match session.ask_coordinators("no attestations", request).await {
+                    Ok(reply) => {
+                        self.add_reply(reply);
+                        self.asked_rounds = rounds;
+                    }
+                    Err(error) if error.kind() == ErrorKind::Unavailable => {
+                        tracing::debug!("{error}")
+                    }
+                    Err(error) => return Err(error),
+                }
             }
             if self.certification.uncertified.len() < uncertified_count {
                 report_progress(self.certification.uncertified.len());
@@ -235,14 +296,14 @@ impl<'a> Search<'a> {
         Ok(())
     }
 
-    fn add_reply(&mut self, (checkpoint, attestations): Attestations) {
+    fn add_reply(&mut self, (checkpoint, attestations, others): Attestations) {
         let certification = Certification::assess(self.catalog, &attestations, self.entries);
         let rank = |it: &Certification, list: &[_]| {
             (std::cmp::Reverse(it.uncertified.len()), it.excepted_indexes.len(), list.len())
         };
         if rank(&certification, &attestations) >= rank(&self.certification, &self.attestations) {
             (self.checkpoint, self.attestations) = (checkpoint, attestations);
-            self.certification = certification;
+            (self.certification, self.other_attestations) = (certification, others);
         }
     }
 
@@ -260,6 +321,54 @@ impl<'a> Search<'a> {
         rounds
     }
 
+    /// Returns whether a request has covered the period of `round`.
+    fn has_asked(&self, round: RoundId) -> bool {
+        let mut attestations = self.attestations.iter().chain(&self.other_attestations);
+        self.asked_rounds.binary_search(&round).is_ok()
+            || attestations.any(|it| it.attestation.body.log_range.contains(&round.0))
+    }
+
+    /// Returns the log index and the owner of each uncertified result for which certifiers will log
+    /// no further attestation after `latest`. A row proof can replace those of an overdue owner.
+    fn list_unattestable_results(&self, latest: &VerifiedState) -> BTreeSet<(u64, OwnerId)> {
+        let (overdue, catalog) = (list_overdue_owners(latest), latest.catalog());
+        let period_ms = catalog.limits().period_ms.max(1);
+        // Fallbacks make up for a key that is newer than the answer, but not for a replaced one.
+        let has_replaced_keys = !self.other_attestations.is_empty()
+            && list_certifier_keys(catalog) == list_certifier_keys(self.catalog);
+        let mut results = BTreeSet::new();
+        for CountedEntry { entry, index, owners } in self.entries {
+            let round = entry.lane.round;
+            let clock_ms =
+                self.round_clocks.get(&round).copied().unwrap_or(self.catalog.clock_ms());
+            let end_ms = (clock_ms / period_ms + 1) * period_ms;
+            let is_expired =
+                catalog.clock_ms() >= end_ms + 2 * compute_deadline_delay_ms(period_ms);
+            if !(is_expired || has_replaced_keys) || !self.has_asked(round) {
+                continue;
+            }
+            let list_signers = |attestations: &[LoggedAttestation], owner| {
+                let bodies = attestations.iter().map(|it| &it.attestation.body);
+                let own = bodies
+                    .filter(|it| it.log_range.contains(&round.0) && it.owners.contains(owner));
+                BTreeSet::from_iter(own.map(|it| it.certifier))
+            };
+            let uncertified = owners.intersection(&self.certification.uncertified);
+            let lost = uncertified.filter(|&&owner| {
+                let mut signers = list_signers(&self.attestations, owner);
+                let all_count =
+                    signers.union(&list_signers(&self.other_attestations, owner)).count();
+                let certifiers = self.catalog.select_certifiers(owner);
+                signers.retain(|signer| certifiers.contains(signer));
+                !overdue.contains(&owner)
+                    && signers.len() < REQUIRED_ATTESTATION_COUNT
+                    && (is_expired || all_count >= REQUIRED_ATTESTATION_COUNT)
+            });
+            results.extend(lost.map(|&owner| (*index, owner)));
+        }
+        results
+    }
+
     async fn is_exhausted(&self) -> bool {
         let Certification { uncertified, has_final_exception, .. } = &self.certification;
         let are_settled = |state: VerifiedState| {
@@ -268,7 +377,7 @@ impl<'a> Search<'a> {
             uncertified.difference(&overdue).all(|owner| {
                 let status = state.owner_summaries().get(owner.index()).map(|it| it.status);
                 matches!(status, Some(OwnerStatus::Suspended | OwnerStatus::Revoked))
-            })
+            }) || self.is_pinned && !self.list_unattestable_results(&state).is_empty()
         };
         *has_final_exception || self.session.get_recent_state().await.is_ok_and(are_settled)
     }
@@ -288,13 +397,18 @@ fn mark_certified(logged: &mut LoggedAnswer, answer: &Answer, uncertified: &BTre
     }
 }
 
+/// Returns the unrevoked certifiers of `catalog` with their keys.
+pub(super) fn list_certifier_keys(catalog: &Catalog) -> Vec<(MemberId, PublicKey)> {
+    catalog.certifiers().map(|certifier| (certifier.member, certifier.public_key)).collect()
+}
+
 fn get_period_length(catalog: &Catalog) -> Duration {
     Duration::from_millis(catalog.limits().period_ms)
 }
 
 /// Returns the remaining time of an answer that is `age_ms` old. Its period ends at most `period_ms`
 /// after it, and the registry blames no owner before that period's deadline.
-fn compute_default_timeout(period_ms: u64, age_ms: u64) -> Duration {
+pub(super) fn compute_default_timeout(period_ms: u64, age_ms: u64) -> Duration {
     let proving_time =
         Duration::from_millis(compute_deadline_delay_ms(period_ms)).max(MIN_PROVING_TIME);
     (Duration::from_millis(period_ms) + proving_time).saturating_sub(Duration::from_millis(age_ms))

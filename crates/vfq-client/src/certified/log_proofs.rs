@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use vfq_core::attestation::{AttestationProofs, LoggedAttestation};
+use vfq_core::entry::{Entry, Write};
 use vfq_core::merkle::{LogHasher, verify_consistency};
 use vfq_core::round::RoundId;
 use vfq_core::state::Catalog;
@@ -23,8 +24,9 @@ const HEDGE_DELAY: Duration = Duration::from_secs(2);
 /// The most requests for consistency proofs at once.
 const MAX_CONCURRENT_PROOFS: usize = 8;
 
-/// A checkpoint with the valid attestations that one coordinator has proved under it.
-pub(super) type Attestations = (VerifiedCheckpoint, Vec<LoggedAttestation>);
+/// A checkpoint with the attestations that one coordinator has proved under it: the valid ones, and
+/// the other logged ones.
+pub(super) type Attestations = (VerifiedCheckpoint, Vec<LoggedAttestation>, Vec<LoggedAttestation>);
 
 impl Session {
     /// Makes `checkpoint` the one of `logged.proofs`, and proves each prefix that `logged` names.
@@ -35,7 +37,8 @@ impl Session {
     ) -> Result<(), QueryError> {
         let rounds = logged.groups.iter().flat_map(|group| &group.rounds);
         let sizes = rounds.flat_map(|(_, entries)| entries).map(|entry| entry.tree_size);
-        let sizes = BTreeSet::from_iter(sizes.chain([logged.state.checkpoint.size()]));
+        let states = logged.author_state.iter().chain([&logged.state]);
+        let sizes = BTreeSet::from_iter(sizes.chain(states.map(|state| state.checkpoint.size())));
         let proofs = stream::iter(sizes).map(|size| self.prove_prefix(size, checkpoint));
         logged.proofs.prefixes = proofs.buffered(MAX_CONCURRENT_PROOFS).try_collect().await?;
         logged.proofs.checkpoint = checkpoint.signed().clone();
@@ -56,13 +59,18 @@ impl Session {
         else {
             return Err(LinkError::UnexpectedResponse.into());
         };
-        let AttestationProofs { checkpoint, mut attestations, .. } = *proofs;
+        let AttestationProofs { checkpoint, attestations, .. } = *proofs;
         let checkpoint = VerifiedCheckpoint::verify(self.trust(), &checkpoint).ok();
         let checkpoint = (checkpoint.filter(|checkpoint| checkpoint.size() >= known_size))
             .ok_or_else(|| QueryError::Unavailable("invalid or outdated checkpoint".into()))?;
         // A certifier that was enrolled after the answer does not count, and is no fault either.
-        attestations.retain(|it| verify_attestation(catalog, &checkpoint, it).is_ok());
-        Ok((checkpoint, attestations))
+        let (valid, mut others): (Vec<_>, Vec<_>) = (attestations.into_iter())
+            .partition(|it| verify_attestation(catalog, &checkpoint, it).is_ok());
+        others.retain(|LoggedAttestation { attestation, index, inclusion_proof, .. }| {
+            let entry = Entry::Write(Write::Attest(attestation.clone().into()));
+            checkpoint.verify_entry(&entry, *index, inclusion_proof).is_ok()
+        });
+        Ok((checkpoint, valid, others))
     }
 
     pub(super) async fn ask_coordinators<T, F: Future<Output = Result<T, QueryError>>>(

@@ -5,6 +5,7 @@ mod finalization;
 mod log_proofs;
 mod replacement;
 mod study;
+mod study_progress;
 mod summary;
 
 use std::collections::BTreeSet;
@@ -20,7 +21,7 @@ use vfq_verify::VerifiedState;
 use vfq_verify::answer::logged::{
     CountedEntry, LoggedAnswer, LoggedError, LoggedGroup, Uncertifiable,
 };
-use vfq_verify::answer::{AnswerError, GroupBudget};
+use vfq_verify::answer::{AnswerError, CoveragePolicy, GroupBudget};
 use vfq_verify::row_proof::RowProofInput;
 
 pub(crate) use self::exceptions::ContradictedOwners;
@@ -66,6 +67,12 @@ pub enum FinalizationError {
     )]
     Exception(BTreeSet<u64>),
     #[error(
+        "repeat the query: the period of these owners' results has expired, or a certifier's key has \
+         been replaced since it attested them, so the answer is still pending: {}",
+        describe_owners(BTreeSet::from_iter(.0.iter().map(|(_, owner)| owner)))
+    )]
+    Unattestable(BTreeSet<(u64, OwnerId)>),
+    #[error(
         "repeat the query: without these uncertified owners, a quantile, an extreme or a ranking \
          needs other histograms: {}",
         describe_owners(.0)
@@ -88,25 +95,35 @@ impl Session {
         if answer.get_logged().is_some() || answer.is_saved() {
             return Ok(answer.clone());
         }
-        let logged = self.build_logged_answer(answer, vec![LoggedGroup::new(answer)]).await?;
-        Ok(self.accept_logged_answer(logged, answer).await.map_err(convert_error)?.0)
+        let (logged, state) = (self.convert_live_answer(answer).await?, &answer.summary().state);
+        Ok(self.accept_logged_answer(logged, state, Some(answer)).await.map_err(convert_error)?.0)
     }
 
-    /// Returns the pending answer that has `groups`, and the state of `answer`.
-    async fn build_logged_answer(
-        &self,
-        answer: &Answer,
-        groups: Vec<LoggedGroup>,
-    ) -> Result<LoggedAnswer, QueryError> {
+    /// Returns the pending form of the live `answer`.
+    async fn convert_live_answer(&self, answer: &Answer) -> Result<LoggedAnswer, QueryError> {
         // A disaster recovery keeps the checkpoints that precede a sync.
         self.replicate_checkpoints(answer).await?;
+        let (summary, groups) = (answer.summary(), vec![LoggedGroup::new(answer)]);
+        self.build_logged_answer(&summary.state, summary.policy, answer.min_cell_count, groups)
+            .await
+    }
+
+    /// Returns the pending answer with `groups` at `state`. The session must have synchronized since
+    /// their last entry.
+    async fn build_logged_answer(
+        &self,
+        state: &VerifiedState,
+        policy: CoveragePolicy,
+        min_cell_count: Option<u64>,
+        groups: Vec<LoggedGroup>,
+    ) -> Result<LoggedAnswer, QueryError> {
         let checkpoint = self.state().checkpoint().clone();
         let mut logged = LoggedAnswer {
             author: self.key().public_key(),
-            state: answer.summary().state.to_update(),
-            pin: answer.summary().state.to_saved_pin(),
-            policy: answer.summary().policy,
-            min_cell_count: answer.min_cell_count,
+            state: state.to_update(),
+            pin: state.to_saved_pin(),
+            policy,
+            min_cell_count,
             groups,
             proofs: AttestationProofs {
                 checkpoint: checkpoint.signed().clone(),
@@ -114,23 +131,26 @@ impl Session {
                 attestations: Vec::new(),
             },
             row_proofs: Default::default(),
+            author_state: None,
         };
         self.prove_prefixes(&mut logged, &checkpoint).await?;
         Ok(logged)
     }
 
-    /// Verifies the session's own `logged`, which has the state of `answer`.
+    /// Verifies the session's own `logged`, which has `state`, and may derive from `answer`.
     async fn accept_logged_answer(
         &self,
         logged: LoggedAnswer,
-        answer: &Answer,
+        state: &VerifiedState,
+        answer: Option<&Answer>,
     ) -> Result<(Answer, Vec<CountedEntry>), LoggedError> {
         let (trust, key) = (self.trust().clone(), self.key().clone());
-        let (summary, mut stats) = (answer.summary().clone(), answer.stats);
+        let (state, mut stats) = (state.clone(), answer.map(|it| it.stats).unwrap_or_default());
+        let statements = answer.map(|it| it.summary().statements.clone()).unwrap_or_default();
         run_blocking(move || {
             // The statements of `answer` may be in another dialect than the default one.
             let parse = |sql: &str, schema: &[Attribute]| {
-                let known = summary.statements.iter().find(|known| known.statement.sql == sql);
+                let known = statements.iter().find(|known| known.statement.sql == sql);
                 known.map_or_else(
                     || parse_query(sql, schema),
                     |known| Ok(Query::clone(&known.query)),
@@ -143,10 +163,8 @@ impl Session {
             let (verified, entries) = measure_cpu_time(&mut stats.verify_cpu_time, || {
                 // Row proofs need their owners' signed roots, which only the file's state has.
                 let state = match logged.row_proofs.is_empty() {
-                    true => summary.state.clone(),
-                    false => {
-                        summary.state.to_current().select_saved_pin(&trust, logged.pin.as_ref())?
-                    }
+                    true => state,
+                    false => state.to_current().select_saved_pin(&trust, logged.pin.as_ref())?,
                 };
                 logged.verify(&trust, &state, &parse, &mut verify_proofs, GroupBudget::UNLIMITED)
             })?;

@@ -1,56 +1,64 @@
 //! Runs many statements at one pin, into one Certified answer.
+//!
+//! A study keeps each owner's result for each scan until that can no longer be attested, and asks
+//! only for the results that it lacks.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
 use std::panic::resume_unwind;
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tokio::task::JoinSet;
-use vfq_core::ids::AttributeId;
+use tokio::time::{Instant, sleep, sleep_until};
+use vfq_core::hash::{Hash, hash_value};
 use vfq_sql::PlanningError;
 use vfq_verify::VerifiedState;
-use vfq_verify::answer::logged::{LoggedError, LoggedGroup, MAX_FILE_STATEMENTS};
-use vfq_verify::answer::{AnswerError, Finality, MAX_STATEMENTS, PROVE_NONE, list_pin_events};
+use vfq_verify::answer::logged::{LoggedError, MAX_FILE_STATEMENTS};
+use vfq_verify::answer::{AnswerError, Finality, PROVE_NONE};
 
+use super::finalization::{compute_default_timeout, list_certifier_keys};
+use super::study_progress::{
+    AcceptedBatch, Batch, Class, StudyProgress, compute_conditions, compute_scope,
+};
 use super::{FinalizationError, convert_error};
 use crate::query::QueryPlan;
-use crate::{Answer, ErrorKind, Progress, QueryError, QueryOptions, Session, verify_saved_answer};
+use crate::{Answer, Progress, QueryError, QueryOptions, Session};
 
-/// The pending file is rewritten once the queries since have taken this multiple of its last write.
+/// The progress file is rewritten once the queries since have taken this multiple of its last write,
 const WRITE_INTERVAL_FACTOR: u32 = 4;
+/// and at least this time.
+const MIN_WRITE_INTERVAL: Duration = Duration::from_secs(2);
 /// Each query waits for every owner, so in sequence each would wait for another outage.
 const MAX_CONCURRENT_QUERIES: usize = 32;
-/// The most times that statements are repeated because certifiers could not rebuild their entries,
-/// or because a row proof has changed the histogram that a quantile needs.
+/// The most times in succession that a run replaces a result, unless the certifiers change.
 const MAX_REPEAT_COUNT: usize = 3;
+/// The interval at which the wait for attestations looks for logged changes, and retries in an outage.
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Statements that each have the result that they would have alone at the pin.
 pub struct Study<'a> {
     /// The statements.
     pub statements: &'a [&'a str],
-    /// The options of each query. They must name a pin.
+    /// The options of each query. They must name a pin. The timeout counts from the last result or
+    /// row proof of any query.
     pub options: QueryOptions,
     /// The masking that the answer's file imposes.
     pub min_cell_count: Option<u64>,
-    /// The time to wait for attestations. See [`Session::finalize_answer`].
+    /// The time to wait for attestations after the last result. See [`Session::finalize_answer`].
     pub certification_timeout: Option<Duration>,
-    /// Holds the results so far. A later run asks only for the statements that it lacks.
+    /// Holds the results so far. A later run asks only for those that it lacks.
+    pub progress_file: &'a Path,
+    /// Receives the pending answer. Without `progress_file`, a run continues from its results.
     pub pending_file: &'a Path,
 }
 
+/// Counts how often the replacements of discarded results have been discarded too.
 #[derive(Default)]
-struct Results {
-    /// By the index of the first statement.
-    groups: BTreeMap<usize, LoggedGroup>,
-    /// The answer with the latest checkpoint, whose state applies to all of `groups`.
-    latest: Option<Answer>,
-    /// Whether a group that had awaited attestations has turned out not to be certifiable.
-    needs_row_proofs: bool,
+struct Repeats {
+    count: usize,
+    /// The entries from this log index on follow the last counted repeat.
+    start_index: u64,
 }
-
-/// The result of `AnswerVerifier::classify_statements`. Only statements of one class share a query.
-type Class = (bool, Vec<AttributeId>);
 
 impl Session {
     /// Returns the answer to `study`. Its statements are Certified if certificates cover them and
@@ -61,230 +69,238 @@ impl Session {
             return Err(QueryError::SizeLimit(LoggedError::StatementCount(count).to_string()));
         }
         self.require_analyst()?;
-        let pin = study.options.pin.as_deref().expect("a study names its pin");
-        let state = self.get_pinned_state(pin).await?;
-        let classes = study.statements.iter().map(|&sql| {
-            let sqls = vec![sql.to_owned()];
-            let planned = QueryPlan::new(sqls, Default::default(), study.options.clone(), &state);
-            Ok(planned?.1.classify_statements())
-        });
-        let classes = classes.collect::<Result<Vec<_>, QueryError>>()?;
-        let (mut results, mut repeat_count) = (self.read_results(study, &state)?, 0);
+        let state = self.get_pinned_state(study.get_pin()).await?;
+        let (classes, scope) = (study.classify_statements(&state)?, compute_scope(&state));
+        let mut progress =
+            StudyProgress::new(study, &classes, scope, self.read_batches(study, scope)?);
+        let period_ms = state.current_catalog().limits().period_ms;
+        let timeout =
+            study.certification_timeout.unwrap_or_else(|| compute_default_timeout(period_ms, 0));
+        let (mut start, mut repeats) = (Instant::now(), Repeats::default());
         loop {
-            let pending = self.complete_results(study, &classes, &mut results).await?;
-            let (timeout, on_progress) = (study.certification_timeout, &study.options.on_progress);
-            let result = match self.finalize_answer(&pending, timeout, on_progress.clone()).await {
-                Err(QueryError::Finalization(FinalizationError::Uncertifiable(_))) => {
-                    Ok(pending.clone())
+            if progress.count_accepted() < count {
+                let result = self.run_batches(study, &mut progress).await;
+                self.write_progress(study, &progress);
+                result?;
+                start = Instant::now();
+            }
+            let error = match self
+                .certify_batches(study, &classes, &mut progress, (start, timeout))
+                .await
+            {
+                Ok(Some(answer)) => return Ok(answer),
+                Ok(None) => {
+                    repeats = Repeats::default();
+                    continue;
                 }
-                result => result,
+                Err(error) => error,
             };
+            let can_continue = match discard_uncertifiable_results(&mut progress, &error) {
+                Some(last_index) => {
+                    self.write_progress(study, &progress);
+                    repeats.record_repeat(last_index, self.state().tree_size())
+                }
+                None if is_transient(&error) && start.elapsed() < timeout => {
+                    sleep(POLL_INTERVAL).await;
+                    true
+                }
+                None => false,
+            };
+            if !can_continue {
+                return Err(error);
+            }
+        }
+    }
+
+    /// Runs the queries of the batches that are not accepted.
+    async fn run_batches(
+        &self,
+        study: &Study<'_>,
+        progress: &mut StudyProgress,
+    ) -> Result<(), QueryError> {
+        let missing = progress.batches.iter().filter(|(_, batch)| batch.accepted.is_none());
+        let (mut queue, mut queries) =
+            (VecDeque::from_iter(missing.map(|it| *it.0)), JoinSet::new());
+        let (mut next_write_time, mut written) = (Instant::now() + MIN_WRITE_INTERVAL, None);
+        loop {
+            while queries.len() < MAX_CONCURRENT_QUERIES
+                && let Some(start) = queue.pop_front()
+            {
+                let sqls = &study.statements[progress.get_range(start)];
+                let query =
+                    self.start_query(sqls, &progress.batches[&start], study.options.clone());
+                queries.spawn(async move { (start, query.await) });
+            }
+            let accepted_count = progress.count_accepted();
+            let report =
+                Progress::for_subject("statements", accepted_count, study.statements.len());
+            study.options.on_progress.iter().for_each(|on_progress| on_progress(report));
+            let joined = loop {
+                tokio::select! {
+                    joined = queries.join_next() => break joined,
+                    () = sleep_until(next_write_time) => {}
+                }
+                let write_start = Instant::now();
+                let version = Some((accepted_count, self.pinned_states().get_progress_time()));
+                if std::mem::replace(&mut written, version) != version {
+                    self.write_progress(study, progress);
+                }
+                let interval = WRITE_INTERVAL_FACTOR * write_start.elapsed();
+                next_write_time = Instant::now() + interval.max(MIN_WRITE_INTERVAL);
+            };
+            let Some(joined) = joined else { return Ok(()) };
+            let (start, result) = joined.unwrap_or_else(|error| resume_unwind(error.into_panic()));
+            let batch = progress.batches.get_mut(&start).expect("each query has a batch");
             match result {
-                Ok(answer) => {
-                    if !results.remove_unchecked_groups(&answer, study.options.max_unproved_share) {
-                        return Ok(answer);
-                    }
+                Ok(accepted) => batch.accepted = Some(accepted),
+                Err(error) if batch.statement_count > 1 && is_too_large(&error) => {
+                    queue.extend([start, progress.divide_batch(start)]);
                 }
-                Err(QueryError::Finalization(FinalizationError::PinChanged)) => {
-                    results.groups.clear();
-                }
-                Err(QueryError::Finalization(FinalizationError::NeedsRefinement(_)))
-                    if repeat_count < MAX_REPEAT_COUNT =>
+                Err(QueryError::Unproved(owners))
+                    if batch.results.lock().contradicted_owners.insert(owners[0].0) =>
                 {
-                    results.groups.clear();
-                    repeat_count += 1;
-                }
-                Err(QueryError::Finalization(FinalizationError::Exception(indexes)))
-                    if repeat_count < MAX_REPEAT_COUNT =>
-                {
-                    results.groups.retain(|_, group| {
-                        let mut entries = group.rounds.iter().flat_map(|(_, entries)| entries);
-                        !entries.any(|entry| indexes.contains(&entry.index))
-                    });
-                    repeat_count += 1;
-                }
-                Err(error @ QueryError::Finalization(FinalizationError::Timeout { .. })) => {
-                    // The owner may have left the pin by a logged event.
-                    if !self.has_new_pin_events(&pending.summary().state).await? {
-                        return Err(error);
-                    }
-                    results.groups.clear();
+                    queue.push_back(start);
                 }
                 Err(error) => return Err(error),
             }
         }
     }
 
-    /// Returns the groups of the pending file that the study still has, at the same pin and owners.
-    fn read_results(&self, study: &Study, state: &VerifiedState) -> Result<Results, QueryError> {
-        if !study.pending_file.exists() {
-            return Ok(Results::default());
-        }
-        let answer = match verify_saved_answer(study.pending_file, self.trust()) {
-            Err(error) if error.kind() == ErrorKind::Verification => {
-                let path = study.pending_file.display();
-                tracing::warn!("{path} is invalid, so every statement runs again: {error}");
-                return Ok(Results::default());
-            }
-            result => result?,
-        };
-        let (earlier, mut end) = (&answer.summary().state, 0);
-        let Some(logged) = answer.get_logged().filter(|logged| {
-            logged.author == self.key().public_key()
-                && (logged.min_cell_count > Some(1) || !study.options.is_masked)
-                && earlier.has_same_roots(state)
-                && list_pin_events(earlier) == list_pin_events(state)
-        }) else {
-            return Ok(Results::default());
-        };
-        let groups = logged.groups.iter().filter(|group| !group.is_certified).filter_map(|group| {
-            let sqls = Vec::from_iter(group.statements.iter().map(|it| it.sql.as_str()));
-            let start =
-                end + study.statements[end..].windows(sqls.len()).position(|it| it == sqls)?;
-            end = start + sqls.len();
-            Some((start, group.clone()))
-        });
-        Ok(Results {
-            groups: groups.collect(),
-            latest: Some(answer.clone()),
-            needs_row_proofs: false,
-        })
-    }
-
-    /// Runs the statements that `results` lacks, and writes the pending file.
-    async fn complete_results(
+    fn start_query(
         &self,
-        study: &Study<'_>,
-        classes: &[Class],
-        results: &mut Results,
-    ) -> Result<Answer, QueryError> {
-        let (mut queries, mut queue) = (JoinSet::new(), VecDeque::new());
-        let mut next_write_time = Instant::now();
-        loop {
-            if queries.is_empty() && queue.is_empty() {
-                queue = results.list_missing_batches(classes);
-            }
-            while queries.len() < MAX_CONCURRENT_QUERIES
-                && let Some(batch) = queue.pop_front()
-            {
-                let is_certifiable = classes[batch.start].0 && !results.needs_row_proofs;
-                let query = self.start_batch(study, batch.clone(), is_certifiable);
-                queries.spawn(async { (batch, query.await) });
-            }
-            let done_count = results.groups.values().map(|group| group.statements.len()).sum();
-            let progress = Progress::for_subject("statements", done_count, classes.len());
-            study.options.on_progress.iter().for_each(|on_progress| on_progress(progress));
-            let Some(joined) = queries.join_next().await else {
-                return self.write_results(study, results).await;
-            };
-            match joined.unwrap_or_else(|error| resume_unwind(error.into_panic())) {
-                (batch, Ok(answer)) => results.add_answer(batch.start, answer),
-                (batch, Err(error)) if batch.len() > 1 && is_too_large(&error) => {
-                    let middle = batch.start.midpoint(batch.end);
-                    queue.extend([batch.start..middle, middle..batch.end]);
-                }
-                (_, Err(error)) => {
-                    self.write_progress(study, results).await;
-                    return Err(error);
-                }
-            }
-            let start = Instant::now();
-            if start >= next_write_time {
-                self.write_progress(study, results).await;
-                next_write_time = Instant::now() + WRITE_INTERVAL_FACTOR * start.elapsed();
-            }
-        }
-    }
-
-    fn start_batch(
-        &self,
-        study: &Study,
-        batch: Range<usize>,
-        is_certifiable: bool,
-    ) -> impl Future<Output = Result<Answer, QueryError>> + use<> {
-        let sqls = Vec::from_iter(study.statements[batch].iter().map(|&sql| sql.to_owned()));
-        let (session, mut options) = (self.clone(), study.options.clone());
+        sqls: &[&str],
+        batch: &Batch,
+        mut options: QueryOptions,
+    ) -> impl Future<Output = Result<AcceptedBatch, QueryError>> + use<> {
+        let sqls = Vec::from_iter(sqls.iter().map(|&sql| sql.to_owned()));
+        let (session, results) = (self.clone(), batch.results.clone());
         // Nothing is shown before it is Certified, so row proofs would add only cost.
-        if is_certifiable && self.state().catalog().has_certification() {
+        if batch.is_certifiable && self.state().catalog().has_certification() {
             options.max_unproved_share = PROVE_NONE;
         }
         async move {
             let sqls = Vec::from_iter(sqls.iter().map(String::as_str));
-            session.query_group(&sqls, &options).await
+            let answer = session.resume_query(&sqls, &options, Some(&results)).await?;
+            Ok(AcceptedBatch::new(&answer, options.is_masked))
         }
     }
 
-    /// The results stay in memory, so a failure costs nothing unless the study is interrupted.
-    async fn write_progress(&self, study: &Study<'_>, results: &Results) {
-        if !results.groups.is_empty()
-            && let Err(error) = self.write_results(study, results).await
-        {
-            tracing::warn!("cannot store the study's progress: {error}");
-        }
-    }
-
-    async fn write_results(
+    /// Waits for the attestations of the batches, which must be accepted, under the certifiers' current
+    /// keys. Returns `None` once a logged change requires another call, and withdraws the acceptance
+    /// of the batches that it affects.
+    async fn certify_batches(
         &self,
         study: &Study<'_>,
-        results: &Results,
-    ) -> Result<Answer, QueryError> {
-        let latest = results.latest.as_ref().expect("each group comes from an answer");
-        let mut logged =
-            self.build_logged_answer(latest, results.groups.values().cloned().collect()).await?;
-        (logged.policy, logged.min_cell_count) = (study.options.get_policy(), study.min_cell_count);
-        let (pending, _) =
-            self.accept_logged_answer(logged, latest).await.map_err(convert_error)?;
+        classes: &[Class],
+        progress: &mut StudyProgress,
+        (start, timeout): (Instant, Duration),
+    ) -> Result<Option<Answer>, QueryError> {
+        self.synchronizer().sync_after(Instant::now().into_std()).await?;
+        let state = self.get_pinned_state(study.get_pin()).await?;
+        if compute_scope(&state) != progress.scope {
+            *progress = StudyProgress::new(study, classes, compute_scope(&state), Vec::new());
+        }
+        let conditions = compute_conditions(&state, study.options.is_masked);
+        for batch in progress.batches.values_mut() {
+            batch.accepted.take_if(|accepted| accepted.conditions != conditions);
+        }
+        if progress.count_accepted() < classes.len() {
+            return Ok(None);
+        }
+        let (policy, groups) = (study.options.get_policy(), progress.build_groups());
+        let logged = self.build_logged_answer(&state, policy, study.min_cell_count, groups).await?;
+        let accepted = self.accept_logged_answer(logged, &state, None).await;
+        let (pending, entries) = accepted.map_err(convert_error)?;
+        // A group that stays Committed, as when certifiers were revoked, needs its row proofs.
+        for (&index, batch) in &mut progress.batches {
+            batch.is_certifiable =
+                pending.summary().statements[index].finality == Some(Finality::Pending);
+            batch.accepted.take_if(|accepted| {
+                !batch.is_certifiable
+                    && accepted.group.max_unproved_share > study.options.max_unproved_share
+            });
+        }
+        if progress.count_accepted() < classes.len() {
+            return Ok(None);
+        }
         pending.save(study.pending_file)?;
-        Ok(pending)
+        if progress.batches.values().all(|batch| !batch.is_certifiable) {
+            return Ok(Some(pending));
+        }
+        let clocks = progress.batches.values().flat_map(|it| it.results.lock().list_round_clocks());
+        let (clocks, on_progress) =
+            (BTreeMap::from_iter(clocks), study.options.on_progress.clone());
+        let finalization =
+            self.finalize_pending((&pending, &entries), &clocks, (start, timeout), on_progress);
+        let result = tokio::select! {
+            result = finalization => result,
+            () = self.wait_for_change(study, &state) => return Ok(None),
+        };
+        match self.has_changed(study, &state).await {
+            true => Ok(None),
+            false => result.map(Some),
+        }
+    }
+
+    async fn wait_for_change(&self, study: &Study<'_>, state: &VerifiedState) {
+        while !self.has_changed(study, state).await {
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns whether the epoch, the pin's owners or the certifiers are known to differ from those of `state`.
+    async fn has_changed(&self, study: &Study<'_>, state: &VerifiedState) -> bool {
+        let compute_digest = |state: &VerifiedState| -> Hash {
+            let certifiers = list_certifier_keys(state.current_catalog());
+            let parts = (compute_scope(state), compute_conditions(state, false), certifiers);
+            hash_value("vfq/study-state/v1", &parts)
+        };
+        let latest = self.get_pinned_state(study.get_pin()).await;
+        latest.is_ok_and(|latest| compute_digest(&latest) != compute_digest(state))
     }
 }
 
-impl Results {
-    fn list_missing_batches(&self, classes: &[Class]) -> VecDeque<Range<usize>> {
-        let (mut batches, mut start) = (VecDeque::new(), 0);
-        while start < classes.len() {
-            let size = self.groups.get(&start).map(|group| group.statements.len());
-            start += size.unwrap_or_else(|| {
-                let indexes = (start..classes.len()).take(MAX_STATEMENTS);
-                let is_alike =
-                    |&it: &usize| classes[it] == classes[start] && !self.groups.contains_key(&it);
-                let size = indexes.take_while(is_alike).count();
-                batches.push_back(start..start + size);
-                size
-            });
-        }
-        batches
+impl Study<'_> {
+    fn get_pin(&self) -> &str {
+        self.options.pin.as_deref().expect("a study names its pin")
     }
 
-    /// Removes the groups that `answer` has not certified, and that ran without the row proofs of
-    /// `max_unproved_share`, as when certifiers were revoked meanwhile. Returns whether there was one.
-    fn remove_unchecked_groups(&mut self, answer: &Answer, max_unproved_share: f64) -> bool {
-        let (statements, group_count) = (&answer.summary().statements, self.groups.len());
-        self.groups.retain(|&start, group| {
-            statements[start].finality == Some(Finality::Certified)
-                || group.max_unproved_share <= max_unproved_share
+    fn classify_statements(&self, state: &VerifiedState) -> Result<Vec<Class>, QueryError> {
+        let classes = self.statements.iter().map(|&sql| {
+            let sqls = vec![sql.to_owned()];
+            let (_, verifier) =
+                QueryPlan::new(sqls, Default::default(), self.options.clone(), state)?;
+            Ok(verifier.classify_statements())
         });
-        self.needs_row_proofs |= self.groups.len() < group_count;
-        self.groups.len() < group_count
+        classes.collect()
     }
+}
 
-    /// All tables have the same owners, so a logged event discards the results that precede it.
-    fn add_answer(&mut self, start: usize, answer: Answer) {
-        let latest = self.latest.as_ref().unwrap_or(&answer);
-        let [events, latest_events] =
-            [&answer, latest].map(|it| list_pin_events(&it.summary().state));
-        let is_latest = answer.checkpoint().size() >= latest.checkpoint().size();
-        if events != latest_events {
-            if !is_latest {
-                return;
-            }
-            self.groups.clear();
+impl Repeats {
+    /// Records that results up to `last_index` were discarded at `tree_size`. Returns whether they
+    /// may be asked for again.
+    fn record_repeat(&mut self, last_index: u64, tree_size: u64) -> bool {
+        if last_index >= self.start_index {
+            *self = Self { count: self.count + 1, start_index: tree_size };
         }
-        self.groups.insert(start, LoggedGroup::new(&answer));
-        if is_latest {
-            self.latest = Some(answer);
-        }
+        self.count <= MAX_REPEAT_COUNT
     }
+}
+
+/// Discards the results that keep a finalization with `error` from ever succeeding. Returns the
+/// greatest log index of their entries.
+fn discard_uncertifiable_results(progress: &mut StudyProgress, error: &QueryError) -> Option<u64> {
+    let QueryError::Finalization(error) = error else { return None };
+    progress.discard_results(|index, owner| match error {
+        FinalizationError::Unattestable(results) => results.contains(&(index, owner)),
+        FinalizationError::Exception(indexes) => indexes.contains(&index),
+        FinalizationError::NeedsRefinement(owners) => owners.contains(&owner),
+        _ => false,
+    })
+}
+
+fn is_transient(error: &QueryError) -> bool {
+    error.kind() == crate::ErrorKind::Unavailable
 }
 
 fn is_too_large(error: &QueryError) -> bool {
@@ -294,4 +310,17 @@ fn is_too_large(error: &QueryError) -> bool {
             | QueryError::Planning(PlanningError::TooLarge { .. })
             | QueryError::InvalidRequest(AnswerError::TooManyScans)
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_loss_of_a_replacement_counts_as_a_further_repeat() {
+        let mut repeats = Repeats::default();
+        assert!((100..200).all(|tree_size| repeats.record_repeat(99, tree_size)));
+        let results = [200, 300, 400].map(|index| repeats.record_repeat(index, index + 50));
+        assert_eq!(results, [true, true, false]);
+    }
 }

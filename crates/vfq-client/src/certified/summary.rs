@@ -16,7 +16,7 @@ use vfq_net::{Endpoint, Link, LinkError, LinkOptions};
 use vfq_protocol::certification::{
     CertifierRequest, CertifierResponse, FilePart, MAX_SUMMARIZED_BYTES,
 };
-use vfq_protocol::{Request, Response, SyncRequest};
+use vfq_protocol::{Request, RequestError, Response, SyncRequest};
 use vfq_verify::VerifiedOwnerState;
 use vfq_verify::answer::logged::Uncertifiable;
 
@@ -62,7 +62,10 @@ impl Session {
                 LinkOptions::default(),
             );
             let upload = upload_file(link, &content, min_cell_count, &report_progress);
-            let result = match timeout(options.timeout, upload).await {
+            let result = timeout(options.timeout, upload).await;
+            let is_refused =
+                matches!(result, Ok(Err(LinkError::Request(RequestError::Invalid(_)))));
+            let result = match result {
                 Ok(Ok(signature)) if public_key.verify_bytes(&digest.0, &signature).is_ok() => {
                     Ok(signature)
                 }
@@ -70,14 +73,21 @@ impl Session {
                 Ok(Err(error)) => Err(error.to_string()),
                 Err(_) => Err(format!("no signature within {:?}", options.timeout)),
             };
-            (certifier.member, result)
+            (certifier.member, result.map_err(|error| (error, is_refused)))
         });
         let mut attempts = std::pin::pin!(attempts.buffer_unordered(REQUIRED_ATTESTATION_COUNT));
-        let (mut signatures, mut errors) = (BTreeMap::new(), String::new());
+        let (mut signatures, mut errors, mut refusal_count) = (BTreeMap::new(), String::new(), 0);
         while signatures.len() < REQUIRED_ATTESTATION_COUNT {
             match attempts.next().await {
                 Some((member, Ok(signature))) => drop(signatures.insert(member, signature)),
-                Some((member, Err(error))) => errors += &format!("; certifier {member}: {error}"),
+                Some((member, Err((error, is_refused)))) => {
+                    errors += &format!("; certifier {member}: {error}");
+                    refusal_count += usize::from(is_refused);
+                }
+                // One of those is honest, so no retry can succeed.
+                None if refusal_count >= REQUIRED_ATTESTATION_COUNT => {
+                    return Err(QueryError::SummaryRefused(errors));
+                }
                 None => return Err(QueryError::Unavailable(format!("too few signatures{errors}"))),
             }
         }

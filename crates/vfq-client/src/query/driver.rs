@@ -72,6 +72,15 @@ enum Reply {
 
 type Calls<'a, T> = FuturesUnordered<BoxFuture<'a, T>>;
 
+/// The clock of the machine. At a pin, it stands still while a slow frame arrives.
+struct MachineClock {
+    last_read_time: Instant,
+    /// The time for which it has stood still,
+    lag: Duration,
+    /// and its limit.
+    max_lag: Duration,
+}
+
 struct Driver<'a> {
     session: &'a Session,
     subscriptions: &'a Subscriptions,
@@ -81,6 +90,7 @@ struct Driver<'a> {
     forecast: Forecast,
     /// The results at a pin need not arrive within one round.
     is_pinned: bool,
+    clock: MachineClock,
     stats: &'a mut AnswerStats,
     on_round: RoundCallback<'a>,
     sender: NoticeSender,
@@ -122,6 +132,7 @@ impl Session {
             join_timeout: self.synchronizer().timeout,
         };
         let (start, is_pinned) = (Instant::now().into_std(), plan.get_pin().is_some());
+        let (last_read_time, max_lag) = (start.into(), plan.extra_transfer_time);
         let mut machine = QueryMachine::new(start, analyst, plan, state);
         for coordinator in subscriptions.list_down_coordinators() {
             machine.handle_connection(&coordinator, true);
@@ -137,6 +148,7 @@ impl Session {
             permit,
             forecast: Forecast::new(start),
             is_pinned,
+            clock: MachineClock { last_read_time, lag: Duration::ZERO, max_lag },
             stats,
             on_round,
             sender,
@@ -186,7 +198,7 @@ impl Driver<'_> {
             self.report_round();
             let (deadline, _) =
                 self.machine.lock().poll_timeout().expect("an unfinished query has a timer");
-            let deadline = deadline.min(self.forecast.get_next_sample_time());
+            let deadline = (deadline + self.clock.lag).min(self.forecast.get_next_sample_time());
             tokio::select! {
                 biased;
                 Some(result) = OptionFuture::from(self.history_checks.front_mut()) => {
@@ -217,11 +229,20 @@ impl Driver<'_> {
         }
     }
 
+    fn read_machine_clock(&mut self) -> std::time::Instant {
+        let (clock, now) = (&mut self.clock, Instant::now());
+        let elapsed = now - std::mem::replace(&mut clock.last_read_time, now);
+        if clock.lag < clock.max_lag && self.subscriptions.has_slow_frame() {
+            clock.lag = clock.max_lag.min(clock.lag + elapsed);
+        }
+        (now - clock.lag).into_std()
+    }
+
     fn call_machine<T>(
         &mut self,
         call: impl FnOnce(&mut QueryMachine, std::time::Instant) -> T,
     ) -> T {
-        let now = Instant::now().into_std();
+        let now = self.read_machine_clock();
         measure_cpu_time(&mut self.stats.verify_cpu_time, || call(&mut self.machine.lock(), now))
     }
 
@@ -358,7 +379,9 @@ impl Driver<'_> {
         let renewal =
             AbortOnDropHandle::new(tokio::spawn(self.session.clone().renew_openings(round)));
         let (renewals, permit) = (vec![renewal], Some(self.permit));
-        let has_saturated_link = self.forecast.has_saturated_link();
+        let is_incomplete = || verifier.list_slots().any(|it| it.list_missing().next().is_some());
+        let has_saturated_link = self.forecast.has_saturated_link()
+            || self.is_pinned && self.subscriptions.has_slow_frame() && is_incomplete();
         Ok(Contributions {
             verifier,
             timed_state,
@@ -431,10 +454,11 @@ impl Driver<'_> {
             let size = BlocksSize::new(blocks, size_bytes);
             self.forecast.record_blocks(now, (update.lane, coordinator), size, true);
         }
+        let machine_time = self.read_machine_clock();
         let verify_update = move || {
             let mut cpu_time = Duration::ZERO;
             measure_cpu_time(&mut cpu_time, || {
-                machine.lock().handle_update(now, &coordinator, update)
+                machine.lock().handle_update(machine_time, &coordinator, update)
             });
             cpu_time
         };
@@ -483,7 +507,7 @@ impl Driver<'_> {
         let round = RoundId::from_checkpoint_size(timed_state.state.tree_size());
         let mut machine = self.machine.lock();
         for (coordinator, time) in self.subscriptions.list_transfer_times(round) {
-            machine.handle_transfer(time, &coordinator);
+            machine.handle_transfer(time - self.clock.lag, &coordinator);
         }
     }
 }

@@ -10,14 +10,16 @@ mod options;
 mod pinned;
 mod planning;
 mod ranking;
+mod scan_windows;
 mod size_limits;
+mod stored_results;
 mod subscriptions;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 use vfq_plan::{EvaluationError, Plan};
 use vfq_verify::answer::{AnswerError, validate_request};
 
@@ -30,6 +32,7 @@ pub(crate) use self::planning::QueryPlan;
 pub(crate) use self::planning::require_current_format;
 use self::planning::{RefinedPlans, parse_statement};
 use self::size_limits::check_result_time;
+pub(crate) use self::stored_results::StoredResults;
 pub(crate) use self::subscriptions::Subscriptions;
 use crate::blocking::run_blocking;
 use crate::clock::measure_cpu_time;
@@ -54,6 +57,17 @@ impl Session {
         statements: &[&str],
         options: &QueryOptions,
     ) -> Result<Answer, QueryError> {
+        self.resume_query(statements, options, None).await
+    }
+
+    /// Like [`Self::query_group`]. With `stored`, a query at a pin asks only for the results that it
+    /// lacks, and adds them. Its timeout then counts from the session's last progress at a pin.
+    pub(crate) async fn resume_query(
+        &self,
+        statements: &[&str],
+        options: &QueryOptions,
+        stored: Option<&Mutex<StoredResults>>,
+    ) -> Result<Answer, QueryError> {
         self.require_analyst()?;
         validate_request(options.get_policy(), statements.len())
             .map_err(QueryError::InvalidRequest)?;
@@ -63,8 +77,20 @@ impl Session {
         let _token = self.concurrency_limit().register_query();
         let last_progress = Mutex::default();
         let mut row_proofs = RowProofs::new(self, options, &last_progress);
-        let query = self.run_query(statements, options, &mut row_proofs);
-        let result = options.run_with_timeout(&last_progress, query).await;
+        let result = {
+            let mut query =
+                std::pin::pin!(self.run_query(statements, options, stored, &mut row_proofs));
+            let mut start = Instant::now();
+            loop {
+                if let Ok(result) = timeout_at(start + options.timeout, &mut query).await {
+                    break Ok(result);
+                }
+                match self.pinned_states().get_progress_time() {
+                    Some(time) if stored.is_some() && time > start => start = time,
+                    _ => break Err(options.build_timeout_error(&last_progress)),
+                }
+            }
+        };
         let result = result.map_err(|error| row_proofs.name_pending_owners(error)).flatten();
         if result.is_err() {
             row_proofs.finish_reports().await;
@@ -79,6 +105,7 @@ impl Session {
         &self,
         sqls: &[&str],
         options: &QueryOptions,
+        stored: Option<&Mutex<StoredResults>>,
         row_proofs: &mut RowProofs<'_>,
     ) -> Result<Answer, QueryError> {
         let (start, synchronizer) = (Instant::now(), self.synchronizer());
@@ -89,7 +116,7 @@ impl Session {
             .await?;
         loop {
             let (plans, pending) = (&refined_plans, &row_proofs.pending_owners);
-            let contributions = match options.pin.as_deref().map(|name| (name, pending)) {
+            let contributions = match options.pin.as_deref().map(|name| (name, pending, stored)) {
                 Some(pin) => {
                     self.fetch_pinned_contributions(pin, sqls, plans, options, &mut stats).await
                 }

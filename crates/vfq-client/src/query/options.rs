@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::timeout;
 use vfq_core::ids::OwnerId;
 use vfq_sql::Dialect;
 use vfq_verify::answer::{CoveragePolicy, CoverageScope};
@@ -108,23 +107,20 @@ impl QueryOptions {
         CoveragePolicy { min_coverage: self.min_coverage, scope: self.coverage_scope }
     }
 
-    /// Runs `operation`, which reports its progress through `last_progress`, within the timeout.
-    pub(crate) async fn run_with_timeout<T>(
+    /// Returns the error of a query whose timeout has ended after `last_progress`.
+    pub(super) fn build_timeout_error(
         &self,
         last_progress: &Mutex<Option<Progress>>,
-        operation: impl Future<Output = T>,
-    ) -> Result<T, QueryError> {
-        timeout(self.timeout, operation).await.map_err(|_| {
-            let subject = match *last_progress.lock() {
-                Some(Progress { finished_count, proof_count, .. }) => {
-                    format!("{} of {proof_count} row proofs", proof_count - finished_count)
-                }
-                None => "the coordinators and the owners".to_owned(),
-            };
-            let timeout_ms = self.timeout.as_millis();
-            QueryError::Unavailable(format!(
-                "no answer within {timeout_ms} ms: still waiting for {subject}"
-            ))
-        })
+    ) -> QueryError {
+        let subject = match *last_progress.lock() {
+            Some(Progress { finished_count, proof_count, .. }) => {
+                format!("{} of {proof_count} row proofs", proof_count - finished_count)
+            }
+            None => "the coordinators and the owners".to_owned(),
+        };
+        let timeout_ms = self.timeout.as_millis();
+        QueryError::Unavailable(format!(
+            "no answer within {timeout_ms} ms: still waiting for {subject}"
+        ))
     }
 }

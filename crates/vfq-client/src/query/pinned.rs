@@ -5,19 +5,25 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
+use vfq_core::hash::Hash;
 use vfq_core::ids::{OwnerId, PinId};
+use vfq_core::owner_set::OwnerSet;
 use vfq_core::sync::SyncScope;
 use vfq_net::{Link, LinkError};
 use vfq_protocol::{Request, Response};
+use vfq_verify::answer::logged::MAX_SUMMARIZED_GROUPS;
 use vfq_verify::answer::{
-    AnswerVerifier, CommittedAnswer, ExclusionReason, ReportedReason, Slots, list_pin_events,
+    AnswerVerifier, CommittedAnswer, ExclusionReason, PROVE_NONE, ReportedReason, Slots,
+    list_pin_events,
 };
 use vfq_verify::{PinnedState, VerifiedState};
 
 use super::driver::Contributions;
 use super::planning::{QueryPlan, RefinedPlans};
+use super::scan_windows::ScanWindows;
 use super::size_limits::check_group_limit;
+use super::stored_results::StoredResults;
 use crate::clock::measure_cpu_time;
 use crate::failover::{Timeouts, ask_any_coordinator};
 use crate::synchronizer::TimedState;
@@ -27,10 +33,29 @@ use crate::{AnswerStats, ErrorKind, PinError, Progress, QueryError, QueryOptions
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// to this.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The first [`QueryPlan::extra_transfer_time`] after a round that the link was too slow for.
+const MIN_EXTRA_TRANSFER_TIME: Duration = Duration::from_secs(15);
 
-/// The verified states of the active pins that the session has used.
+/// What the queries of a session at pins share.
 #[derive(Default)]
-pub(crate) struct PinnedStates(tokio::sync::Mutex<Vec<PinnedState>>);
+pub(crate) struct PinnedStates {
+    /// The verified states of the active pins that the session has used.
+    states: tokio::sync::Mutex<Vec<PinnedState>>,
+    scan_windows: ScanWindows,
+    progress_time: Mutex<Option<Instant>>,
+}
+
+impl PinnedStates {
+    /// Records that a query at a pin has received a result or a row proof that it lacked.
+    pub fn record_progress(&self) {
+        *self.progress_time.lock() = Some(Instant::now());
+    }
+
+    /// Returns the time of the last [`Self::record_progress`].
+    pub fn get_progress_time(&self) -> Option<Instant> {
+        *self.progress_time.lock()
+    }
+}
 
 /// The owners that a query at a pin is waiting for, each with the last reported reason.
 pub(crate) type PendingOwners = Mutex<BTreeMap<OwnerId, ReportedReason>>;
@@ -39,9 +64,15 @@ pub(crate) type PendingOwners = Mutex<BTreeMap<OwnerId, ReportedReason>>;
 struct OwnerWindow {
     max_owner_count: usize,
     last_asked: Option<OwnerId>,
+    /// It doubles whenever the window halves, since even one result can exceed a round.
+    extra_transfer_time: Duration,
 }
 
 impl OwnerWindow {
+    fn new(max_owner_count: usize) -> Self {
+        Self { max_owner_count, last_asked: None, extra_transfer_time: Duration::ZERO }
+    }
+
     /// Returns the next of the `missing` owners. They take turns, so an offline one blocks no other.
     fn select_owners(&mut self, mut missing: Vec<OwnerId>) -> Vec<OwnerId> {
         let next_index = missing.partition_point(|&owner| Some(owner) <= self.last_asked);
@@ -56,6 +87,7 @@ impl OwnerWindow {
             self.max_owner_count = self.max_owner_count.saturating_mul(2);
         } else if 2 * missing_count > asked_count {
             self.max_owner_count = asked_count.div_ceil(2);
+            self.extra_transfer_time = MIN_EXTRA_TRANSFER_TIME.max(2 * self.extra_transfer_time);
         }
     }
 }
@@ -72,7 +104,7 @@ impl Session {
         state: &VerifiedState,
         id: PinId,
     ) -> Result<VerifiedState, QueryError> {
-        let (catalog, mut cached) = (state.catalog(), self.pinned_states().0.lock().await);
+        let (catalog, mut cached) = (state.catalog(), self.pinned_states().states.lock().await);
         let pin = catalog.get_pin(id).filter(|pin| pin.get_active_seal().is_some());
         pin.ok_or_else(|| QueryError::Unavailable(format!("pin {id} is not active")))?;
         cached.retain(|pinned| pinned.is_active(catalog));
@@ -95,10 +127,11 @@ impl Session {
         Ok(state.select_pin(pinned).expect("the cache has only active pins"))
     }
 
-    /// Returns the results of every owner that the pin `name` includes.
+    /// Returns the results of every owner that the pin `name` includes. Each round asks only for
+    /// missing results, and for as many as their owner has been able to deliver.
     pub(super) async fn fetch_pinned_contributions(
         &self,
-        (name, pending): (&str, &PendingOwners),
+        (name, pending, stored): (&str, &PendingOwners, Option<&Mutex<StoredResults>>),
         sqls: &[&str],
         refined_plans: &RefinedPlans,
         options: &QueryOptions,
@@ -115,7 +148,11 @@ impl Session {
                 require_owners(&mut verifier, owners, &timed_state.state)?;
             }
             verifier.skip_results_if_refused();
-            let mut missing = list_missing_owners(&verifier);
+            if let Some(stored) = stored {
+                stored.lock().restore_results(&mut verifier)?;
+                check_group_limit(&verifier)?;
+            }
+            let mut missing = list_missing_scans(&verifier);
             // Otherwise a round shows the events that precede the query.
             if missing.is_empty() && !std::mem::replace(&mut is_fresh, true) {
                 self.synchronizer().sync().await?;
@@ -123,50 +160,91 @@ impl Session {
             }
             let (owner_count, mut delay, mut renewals) =
                 (missing.len(), MIN_RETRY_DELAY, Vec::new());
-            let mut window = OwnerWindow { max_owner_count: owner_count, last_asked: None };
+            let (mut window, scan_windows) =
+                (OwnerWindow::new(owner_count), &self.pinned_states().scan_windows);
+            let pin = plan.get_pin().expect("the state has a pin");
+            let report_pending_owners = |missing: &MissingScans| {
+                let get_reason = |owner| scan_windows.get_failure(pin, owner);
+                let owners = missing
+                    .keys()
+                    .map(|&it| (it, get_reason(it).unwrap_or(ReportedReason::Timeout)));
+                *pending.lock() = owners.collect();
+            };
             while !missing.is_empty() {
-                pending.lock().clone_from(&missing);
-                let asked = window.select_owners(missing.keys().copied().collect());
-                let part = plan.restrict_owners(&verifier, asked.iter().copied().collect());
-                let mut has_saturated_link = false;
-                match self.run_machine(part, stats, &mut |_, _| ()).await {
-                    Ok(round) => {
-                        has_saturated_link = round.has_saturated_link;
-                        check_group_limit(&round.verifier)?;
-                        let slots = || round.verifier.list_slots();
-                        if slots().any(|slots| slots.list_filled().next().is_some()) {
-                            renewals.extend(round.renewals);
+                report_pending_owners(&missing);
+                let release = scan_windows.wait_for_release();
+                let owners = window.select_owners(missing.keys().copied().collect()).into_iter();
+                let reservation =
+                    scan_windows.reserve_scans(pin, owners.map(|it| (it, missing[&it].len())));
+                let asked_count = reservation.list_scan_counts().count();
+                let mut has_progressed = false;
+                if asked_count > 0 {
+                    let asked = select_scans(&missing, reservation.list_scan_counts());
+                    let mut part = plan.restrict_owners(&verifier, &asked);
+                    part.extra_transfer_time = window.extra_transfer_time;
+                    let start = Instant::now();
+                    match self.run_machine(part, stats, &mut |_, _| ()).await {
+                        Ok(round) => {
+                            check_group_limit(&round.verifier)?;
+                            let failures = list_failures(&round.verifier)?;
+                            reservation.record_round(&failures, start.elapsed());
+                            window.record_round(
+                                asked_count,
+                                failures.len(),
+                                round.has_saturated_link,
+                            );
+                            has_progressed = round
+                                .verifier
+                                .list_slots()
+                                .any(|it| it.list_filled().next().is_some());
+                            if has_progressed && options.max_unproved_share != PROVE_NONE {
+                                renewals.extend(round.renewals);
+                            }
+                            let clock_ms = round.timed_state.state.current_catalog().clock_ms();
+                            measure_cpu_time(&mut stats.verify_cpu_time, || {
+                                if let Some(stored) = stored {
+                                    stored
+                                        .lock()
+                                        .add_rounds(round.verifier.save_results(), clock_ms);
+                                }
+                                verifier.merge_results(round.verifier);
+                            });
+                            check_group_limit(&verifier)?;
+                            missing = list_missing_scans(&verifier);
                         }
-                        measure_cpu_time(&mut stats.verify_cpu_time, || {
-                            verifier.merge_results(round.verifier);
-                        });
-                        check_group_limit(&verifier)?;
+                        Err(error) if is_transient(&error) => {
+                            tracing::debug!("no round at the pin: {error}")
+                        }
+                        Err(error) => return Err(error),
                     }
-                    Err(error) if is_transient(&error) => {
-                        tracing::debug!("no round at the pin: {error}")
-                    }
-                    Err(error) => return Err(error),
                 }
-                missing = list_missing_owners(&verifier);
-                pending.lock().clone_from(&missing);
-                let missing_count = asked.iter().filter(|it| missing.contains_key(it)).count();
-                window.record_round(asked.len(), missing_count, has_saturated_link);
+                drop(reservation);
+                report_pending_owners(&missing);
+                if has_progressed {
+                    self.pinned_states().record_progress();
+                    delay = MIN_RETRY_DELAY;
+                }
                 if self.has_new_pin_events(&timed_state.state).await? {
                     continue 'plan;
-                }
-                let mut declined = missing.clone();
-                declined.retain(|_, reason| *reason == ReportedReason::Declined);
-                if !declined.is_empty() {
-                    return Err(PinError::Declined(declined.into_keys().collect()).into());
                 }
                 if !missing.is_empty() {
                     let progress = Progress::for_results(owner_count - missing.len(), owner_count);
                     options.on_progress.iter().for_each(|on_progress| on_progress(progress));
+                }
+                if asked_count == 0 {
+                    timeout(MAX_RETRY_DELAY, release).await.ok();
+                } else if !has_progressed {
                     sleep(delay).await;
                     delay = MAX_RETRY_DELAY.min(2 * delay);
                 }
             }
             pending.lock().clear();
+            let group_count: usize =
+                verifier.round_scans().iter().map(|it| it.count_groups()).sum();
+            // A study then divides its batch, so that certifiers can summarize its file.
+            if stored.is_some() && sqls.len() > 1 && group_count > MAX_SUMMARIZED_GROUPS {
+                return Err(QueryError::SizeLimit(format!("its scans have {group_count} groups")));
+            }
             let first_state = timed_state.state.clone();
             return Ok(Contributions {
                 verifier,
@@ -238,8 +316,41 @@ fn is_transient(error: &QueryError) -> bool {
     error.kind() == ErrorKind::Unavailable
 }
 
-fn list_missing_owners(verifier: &AnswerVerifier) -> BTreeMap<OwnerId, ReportedReason> {
-    verifier.list_slots().flat_map(Slots::list_missing).collect()
+/// The distinct digests of the scans for which each owner's result is missing.
+type MissingScans = BTreeMap<OwnerId, Vec<Hash>>;
+
+fn list_missing_scans(verifier: &AnswerVerifier) -> MissingScans {
+    let (mut scans, mut missing) = (Vec::from_iter(verifier.round_scans()), MissingScans::new());
+    scans.sort_by_key(|scan| scan.digest());
+    for scan in scans {
+        for (owner, _) in scan.slots().list_missing() {
+            let digests = missing.entry(owner).or_default();
+            digests.extend(Some(scan.digest()).filter(|digest| digests.last() != Some(digest)));
+        }
+    }
+    missing
+}
+
+/// Returns the owners to ask by the digest of each scan, given the `scan_counts` of each owner.
+fn select_scans(
+    missing: &MissingScans,
+    scan_counts: impl Iterator<Item = (OwnerId, usize)>,
+) -> BTreeMap<Hash, OwnerSet> {
+    let mut owners = BTreeMap::<Hash, Vec<OwnerId>>::new();
+    for (owner, count) in scan_counts {
+        missing[&owner][..count].iter().for_each(|&it| owners.entry(it).or_default().push(owner));
+    }
+    owners.into_iter().map(|(digest, owners)| (digest, owners.into_iter().collect())).collect()
+}
+
+/// Returns the owners of which a round lacks a result. Fails if one has declined a scan.
+fn list_failures(round: &AnswerVerifier) -> Result<BTreeMap<OwnerId, ReportedReason>, PinError> {
+    let list_missing = || round.list_slots().flat_map(Slots::list_missing);
+    let declined = list_missing().filter(|&(_, reason)| reason == ReportedReason::Declined);
+    match BTreeSet::from_iter(declined.map(|(owner, _)| owner)) {
+        owners if owners.is_empty() => Ok(list_missing().collect()),
+        owners => Err(PinError::Declined(owners)),
+    }
 }
 
 /// Excludes all but `owners`, and fails if the pin cannot include one of those.
@@ -264,7 +375,7 @@ mod tests {
 
     #[test]
     fn window_halves_only_if_a_saturated_link_loses_most_results() {
-        let mut window = OwnerWindow { max_owner_count: 8, last_asked: None };
+        let mut window = OwnerWindow::new(8);
         for (expected, missing_count, has_saturated_link) in [
             (&[0, 1, 2, 3, 4, 5, 6, 7][..], 8, false),
             (&[0, 1, 2, 3, 4, 5, 6, 7], 4, true),

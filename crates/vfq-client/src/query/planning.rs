@@ -1,11 +1,13 @@
 //! Plans statements at one state, and derives what they ask of a round.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use vfq_catalog::scan_cost::estimate_scan_cost;
 use vfq_core::encoding::encode;
 use vfq_core::format_version::FormatVersion;
+use vfq_core::hash::Hash;
 use vfq_core::ids::PinId;
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::state::OwnerStatus;
@@ -38,8 +40,10 @@ pub struct QueryPlan {
     pub(super) scans: Vec<(Bytes, OwnerSet)>,
     /// The estimated size of all results.
     pub(super) result_bytes: u64,
-    /// The state of the query's pin, and the owners to ask in this round.
-    pinned: Option<(VerifiedState, OwnerSet)>,
+    /// The state of the query's pin, and the owners to ask in this round for each of the verifier's scans.
+    pinned: Option<(VerifiedState, Vec<OwnerSet>)>,
+    /// At a pin, the time for which the round's timers stand still while a slow frame arrives.
+    pub(super) extra_transfer_time: Duration,
 }
 
 impl QueryPlan {
@@ -85,26 +89,41 @@ impl QueryPlan {
         let (sqls, refined_plans) = Default::default();
         let verifier = AnswerVerifier::new(state, options.get_policy(), statements.clone())
             .map_err(QueryError::InvalidRequest)?;
-        let (scans, result_bytes) =
-            (list_scans(&verifier, state), estimate_result_bytes(&verifier, state));
+        let count_targets = |index: usize| verifier.round_scans()[index].bound().targets.len();
+        let result_bytes = estimate_result_bytes(&verifier, state, count_targets);
+        let scans = list_scans(&verifier, state);
         check_round_request_size(&scans)?;
-        let pinned = state.get_pin().map(|_| (state.clone(), OwnerSet::all()));
-        Ok((
-            Self { sqls, refined_plans, options, statements, scans, result_bytes, pinned },
-            verifier,
-        ))
+        let all_owners = || vec![OwnerSet::all(); verifier.round_scans().len()];
+        let plan = Self {
+            pinned: state.get_pin().map(|_| (state.clone(), all_owners())),
+            extra_transfer_time: Duration::ZERO,
+            sqls,
+            refined_plans,
+            options,
+            statements,
+            scans,
+            result_bytes,
+        };
+        Ok((plan, verifier))
     }
 
-    /// Returns the plan of a round at the pin that asks only `owners`, of the targets in `verifier`.
-    pub(super) fn restrict_owners(&self, verifier: &AnswerVerifier, owners: OwnerSet) -> Self {
+    /// Returns the plan of a round at the pin that asks only the `owners` of each scan's digest.
+    pub(super) fn restrict_owners(
+        &self,
+        verifier: &AnswerVerifier,
+        owners: &BTreeMap<Hash, OwnerSet>,
+    ) -> Self {
         let (state, _) = self.pinned.clone().expect("only a query at a pin has several parts");
-        let mut scans = list_scans(verifier, &state);
-        for (_, asked) in &mut scans {
-            *asked = owners.iter().filter(|&owner| asked.contains(owner)).collect();
+        let (mut scans, mut asked_by_index) = (BTreeMap::new(), Vec::new());
+        for results in verifier.round_scans() {
+            let asked = owners.get(&results.digest());
+            scans.extend(asked.map(|it| (Bytes::from(encode(&results.bound().scan)), it.clone())));
+            asked_by_index.push(asked.cloned().unwrap_or_default());
         }
-        scans.retain(|(_, asked)| !asked.is_empty());
-        let result_bytes = self.result_bytes * owners.len() as u64 / state.owners().len() as u64;
-        Self { scans, result_bytes, pinned: Some((state, owners)), ..self.clone() }
+        let result_bytes =
+            estimate_result_bytes(verifier, &state, |index| asked_by_index[index].len());
+        let (scans, pinned) = (scans.into_iter().collect(), Some((state, asked_by_index)));
+        Self { scans, result_bytes, pinned, ..self.clone() }
     }
 
     /// Returns the pin that requests name.
@@ -130,7 +149,7 @@ impl QueryPlan {
             let verifier =
                 AnswerVerifier::new(state, self.options.get_policy(), self.statements.clone());
             let mut verifier = verifier.expect("the plan was made at this state");
-            verifier.restrict_owners(|owner| owners.contains(owner));
+            verifier.restrict_targets(|index| &owners[index]);
             return Some(verifier);
         }
         let has_same_queries = self.sqls.iter().zip(&self.statements).all(|(sql, (_, query))| {
@@ -222,14 +241,20 @@ fn list_scans(verifier: &AnswerVerifier, state: &VerifiedState) -> Vec<(Bytes, O
     scans.into_iter().collect()
 }
 
-fn estimate_result_bytes(verifier: &AnswerVerifier, state: &VerifiedState) -> u64 {
+/// `count_owners` returns the number of owners to ask for the index of a scan of `verifier`.
+fn estimate_result_bytes(
+    verifier: &AnswerVerifier,
+    state: &VerifiedState,
+    count_owners: impl Fn(usize) -> usize,
+) -> u64 {
     let row_counts = list_active_row_counts(state);
     let row_count = row_counts.clone().sum::<u64>() / row_counts.count().max(1) as u64;
-    let sizes = verifier.round_scans().iter().map(|results| {
-        let BoundRowScan { scan, targets, .. } = results.bound();
+    let sizes = verifier.round_scans().iter().enumerate().map(|(index, results)| {
+        let scan = &results.bound().scan;
         let cell_bytes =
             estimate_scan_cost(scan, state.catalog().attributes(), row_count).result_bytes;
-        targets.len() as u64 * (cell_bytes.min(MAX_PROOF_BYTES as u64) + RESULT_OVERHEAD_BYTES)
+        count_owners(index) as u64
+            * (cell_bytes.min(MAX_PROOF_BYTES as u64) + RESULT_OVERHEAD_BYTES)
     });
     sizes.sum()
 }

@@ -151,6 +151,11 @@ impl Subscriptions {
         self.tasks.lock().iter().any(|(link, _)| is_match(link) && link.is_receiving())
     }
 
+    /// Returns whether a slow frame is arriving from any coordinator.
+    pub(super) fn has_slow_frame(&self) -> bool {
+        self.tasks.lock().iter().any(|(link, _)| link.is_receiving())
+    }
+
     pub(super) fn sample_links(&self) -> LinkSample {
         let (tasks, mut received_bytes, mut busy_count) = (self.tasks.lock(), 0, 0);
         for progress in tasks.iter().map(|(link, _)| link.get_receive_progress()) {

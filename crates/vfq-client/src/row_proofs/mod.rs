@@ -217,6 +217,9 @@ impl<'a> RowProofs<'a> {
             fetch.replace_tasks(&mut missing);
             let mut cpu_time = Duration::ZERO;
             let add_proof = |proof: &_| {
+                if state.get_pin().is_some() {
+                    session.pinned_states().record_progress();
+                }
                 measure_cpu_time(&mut cpu_time, || self.reports.add_row_proof(answer, proof))
             };
             let fetched = fetch.run(stats, report_progress, add_proof).await;

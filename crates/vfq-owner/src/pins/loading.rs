@@ -26,12 +26,15 @@ const MAX_LOADED_PINS: usize = 2;
 const IDLE_TIMEOUT: Duration = Duration::from_mins(10);
 /// or after this time if another one waits. It exceeds the delay between a client's requests.
 const CONTENDED_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
-/// A version that is in constant use makes room for a waiting one after this time.
-const MAX_CONTENDED_TIME: Duration = Duration::from_secs(30);
+/// A version that is in constant use makes room after this time divided by the number of waiting
+/// ones, counted as at least [`MAX_LOADED_PINS`]. So each waits for about half of it.
+const CONTENDED_CYCLE_TIME: Duration = Duration::from_secs(20);
+/// The shortest such turn. It includes a client's next request.
+const MIN_TURN_TIME: Duration = Duration::from_secs(2);
 /// The least time between two attempts to load a version.
 const FAILURE_DELAY: Duration = Duration::from_secs(5);
 /// The interval at which the timeouts are checked while a version is loaded or requested.
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 type HeldPins = BTreeMap<PinId, HeldPin>;
 
@@ -98,11 +101,13 @@ fn select_next_pin(pins: &mut HeldPins, now: Instant) -> Option<(PinId, Arc<Pinn
     let requested = pins.iter().filter(|(_, pin)| {
         pin.failure.as_ref().is_none_or(|(_, time)| now >= *time + FAILURE_DELAY)
     });
-    let (_, id) = requested.filter_map(|(&id, pin)| Some((pin.requested_at?, id))).min()?;
+    let waiting = requested.filter_map(|(&id, pin)| Some((pin.requested_at?, id)));
+    let divisor = waiting.clone().count().max(MAX_LOADED_PINS) as u32;
+    let (turn_time, (_, id)) = (MIN_TURN_TIME.max(CONTENDED_CYCLE_TIME / divisor), waiting.min()?);
     if pins.values().filter(|pin| pin.loaded.is_some()).count() >= MAX_LOADED_PINS {
         let evictable = pins.values_mut().filter(|pin| {
             pin.loaded.as_ref().is_some_and(|(_, time)| {
-                is_idle(pin, CONTENDED_IDLE_TIMEOUT) || now >= *time + MAX_CONTENDED_TIME
+                is_idle(pin, CONTENDED_IDLE_TIMEOUT) || now >= *time + turn_time
             })
         });
         unload(evictable.min_by_key(|pin| pin.last_use)?);

@@ -12,7 +12,7 @@ use crate::hashing::{Hash, Key, Signed};
 const OWNER_ID_COUNT: usize = 65_536;
 
 #[derive(Serialize, Deserialize)]
-pub struct LoggedAnswer<Proofs> {
+pub struct LoggedAnswer<Additions> {
     pub author: Key,
     pub state: State,
     pub pin: Option<(u32, Records)>,
@@ -22,8 +22,8 @@ pub struct LoggedAnswer<Proofs> {
     /// The size and the root of each prefix, with its consistency proof.
     pub prefixes: Vec<((u64, Hash), Vec<Hash>)>,
     pub attestations: Vec<LoggedAttestation>,
-    /// [`RowProofs`], or nothing in file version 1.
-    pub row_proofs: Proofs,
+    /// [`RowProofs`] and the optional [`State`] that lists the author, or nothing in file version 1.
+    pub additions: Additions,
 }
 
 /// By the index of the statement among those of all groups, and by owner.

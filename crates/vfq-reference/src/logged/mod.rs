@@ -14,7 +14,7 @@ use self::format::*;
 use crate::answer::{Answer, Inputs, StatementResult, Verifier, list_scans};
 use crate::cells::decode_cells;
 use crate::checkpoint::verify_inclusion;
-use crate::format::{Role, decode_file};
+use crate::format::{Role, State, decode_file};
 use crate::hashing::{Hash, Key, Signed, compute_merkle_root, encode, hash_value};
 use crate::state::list_records;
 use crate::steward::{Trust, is_continuation};
@@ -43,23 +43,24 @@ pub fn verify_logged_answer(file: &[u8], trust: &Trust) -> Result<Answer> {
     if file.starts_with(&first_header) {
         let signed: Signed<LoggedAnswer<()>> = decode_file(file, &first_header)?;
         signed.verify("vfq/logged-answer/v1", trust.network(), signed.body.author)?;
-        return verify_content(&signed.body, &RowProofs::new(), trust);
+        return verify_content(&signed.body, &Default::default(), trust);
     }
-    let signed: Signed<LoggedAnswer<RowProofs>> = decode_file(file, &header)?;
+    let signed: Signed<LoggedAnswer<(RowProofs, Option<State>)>> = decode_file(file, &header)?;
     signed.verify("vfq/logged-answer/v2", trust.network(), signed.body.author)?;
-    verify_content(&signed.body, &signed.body.row_proofs, trust)
+    verify_content(&signed.body, &signed.body.additions, trust)
 }
 
 fn verify_content<Proofs>(
     saved: &LoggedAnswer<Proofs>,
-    row_proofs: &RowProofs,
+    (row_proofs, author_state): &(RowProofs, Option<State>),
     trust: &Trust,
 ) -> Result<Answer> {
     let count: usize = saved.groups.iter().map(|group| group.statements.len()).sum();
     ensure!((1..=MAX_STATEMENTS).contains(&count), "the file has {count} statements");
 
     // Step 1.
-    let inputs = &Inputs::verify(saved.author, &saved.state, &saved.pin, &saved.policy, trust)?;
+    let author = (saved.author, author_state.as_ref());
+    let inputs = &Inputs::verify(author, &saved.state, &saved.pin, &saved.policy, trust)?;
     let servers = list_records(&saved.state.records.catalog.coordinators).map(|it| &it.body);
     let certifiers =
         servers.filter(|it| matches!(it.role, Role::Certifier { .. }) && !it.is_revoked);
@@ -71,6 +72,11 @@ fn verify_content<Proofs>(
     };
 
     file.verify_history(trust)?;
+    if let Some(State { checkpoint, .. }) = author_state {
+        let is_later = checkpoint.size > saved.state.checkpoint.size;
+        let is_prefix = file.find_prefix(checkpoint.size)?.1 == checkpoint.root;
+        ensure!(is_later && is_prefix, "the author's state does not follow the answer's");
+    }
     for attestation in &saved.attestations {
         file.verify_attestation(attestation, trust)?;
     }

@@ -11,6 +11,7 @@ use vfq_core::entry::Action;
 use vfq_core::ids::{MemberId, OwnerId, PinId};
 use vfq_core::keys::{Signable, Signed};
 use vfq_core::round::RoundRequest;
+use vfq_core::sync::SyncScope;
 use vfq_reference::Answer;
 use vfq_replica::testing::{TestRound, derive_key};
 use vfq_sql::parse_query;
@@ -395,17 +396,40 @@ fn groups_of_a_study_have_their_own_levels_and_owners() {
 }
 
 #[test]
-fn certifier_limits_the_groups_of_all_statements() {
+fn certifier_limits_the_groups_of_each_query_and_the_rows_of_all() {
     // The statements share one block for each entry, and each has the four groups of `sex`.
     let sql = "SELECT sex, COUNT(*) FROM records WHERE owner_id < 3 GROUP BY 1";
-    let mut logged = Case::new(&[sql; 2]).build_certified();
-    logged.groups.push(logged.groups[0].clone());
+    let build_study = |sql: &str| {
+        let mut logged = Case::new(&[sql; 2]).build_certified();
+        logged.groups.push(logged.groups[0].clone());
+        sign_body(&encode(&logged))
+    };
     let saved = NETWORK.collect_answer(vec![NETWORK.plan_statement(sql); 4], &[1]);
-    let saved = sign_file(&encode(&saved), &derive_key("analyst", 0));
-    for file in [sign_body(&encode(&logged)), saved] {
+    for (file, max_count, expected) in [
+        (sign_file(&encode(&saved), &derive_key("analyst", 0)), 16, "more than 15 groups"),
+        (build_study(sql), 16, "more than 15 rows"),
+        (build_study(&format!("{sql} ORDER BY 1 LIMIT 1")), 8, "more than 7 groups"),
+    ] {
         let verify = |count| verify_limited_file(file.clone().into(), &build_trust(), Some(count));
-        assert!(verify(16).is_ok());
-        assert!(verify(15).unwrap_err().to_string().contains("more than 15 groups"));
+        assert!(verify(max_count).is_ok());
+        assert!(verify(max_count - 1).unwrap_err().to_string().contains(expected));
+    }
+}
+
+#[test]
+fn state_of_the_author_must_follow_that_of_the_answer_in_the_same_history() {
+    let case = Case::run(&CERTIFIED_NETWORK, &STATEMENTS, Some(PinId(0)));
+    let mut logged = case.build_pending();
+    let earlier = CERTIFIED_NETWORK.registry.build_update(SyncScope::Summary, 0);
+    let later = logged.state.clone();
+    let other = Case::new(&STATEMENTS).build_pending().state;
+    let sizes = logged.proofs.prefixes.iter().map(|prefix| prefix.size);
+    logged.proofs = case.round.prove_prefixes(sizes.chain([earlier.checkpoint.size()]).collect());
+    (logged.state, logged.author_state) = (earlier.clone(), Some(later.clone()));
+    compare_verifiers(&logged, "author_state").unwrap();
+    for (state, author_state) in [(&later, &earlier), (&later, &later), (&earlier, &other)] {
+        (logged.state, logged.author_state) = (state.clone(), Some(author_state.clone()));
+        assert_rejected(&logged, ["does not follow"; 2]);
     }
 }
 

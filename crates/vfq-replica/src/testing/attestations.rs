@@ -81,6 +81,11 @@ impl TestRound {
         )
     }
 
+    /// Returns the proofs of the prefixes with `sizes`, under a checkpoint of all entries so far.
+    pub fn prove_prefixes(&self, sizes: BTreeSet<u64>) -> AttestationProofs {
+        self.registry.prove_test_attestations(&self.log, Vec::new(), sizes)
+    }
+
     /// Logs `attestations` in a copy of the log, without the admission rules. Returns the first
     /// analyst's file of `answer`, which claims to be Certified if there is an attestation.
     pub fn build_logged_answer(
@@ -107,6 +112,7 @@ impl TestRound {
             proofs: self.registry.prove_test_attestations(&log, attestations, sizes),
             groups: vec![group],
             row_proofs: Default::default(),
+            author_state: None,
         }
     }
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 
 use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::OwnerId;
+use vfq_core::owner_set::OwnerSet;
 use vfq_core::state::{Catalog, OwnerStatus};
 
 use super::participants::assess_status;
@@ -67,6 +68,15 @@ impl AnswerVerifier {
             self.participants.exclude_owner(owner, reason);
         }
         self.round_scans.iter_mut().for_each(|scan| scan.retain_targets(&is_requested));
+    }
+
+    /// Expects results only of the owners that `get_owners` returns for the index of each of
+    /// [`Self::round_scans`]. No result may have been added.
+    pub fn restrict_targets<'a>(&mut self, get_owners: impl Fn(usize) -> &'a OwnerSet) {
+        for (index, scan) in self.round_scans.iter_mut().enumerate() {
+            let owners = get_owners(index);
+            scan.retain_targets(|owner| owners.contains(owner));
+        }
     }
 
     /// Expects no result if even all of them would not reach the threshold. The refusal then lists

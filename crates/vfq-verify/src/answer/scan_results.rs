@@ -42,12 +42,12 @@ impl RoundContributions {
     }
 
     /// Iterates over the entry of each owner with cells.
-    pub(super) fn list_entries(&self) -> impl Iterator<Item = &LoggedEntry> {
-        self.entries.iter().map(|(_, entry)| &**entry)
+    pub(super) fn list_entries(&self) -> impl Iterator<Item = (OwnerId, &LoggedEntry)> {
+        self.entries.iter().map(|(owner, entry)| (*owner, &**entry))
     }
 }
 
-/// Limits the groups of all scans of a file, and so the memory of its verification. A few bytes of
+/// Limits the groups of all scans of a query, and so the memory of its verification. A few bytes of
 /// cells can be a group in each of many statements.
 #[derive(Debug, Clone, Copy)]
 pub struct GroupBudget {
@@ -62,6 +62,16 @@ impl GroupBudget {
     /// Allows `max_count` groups.
     pub const fn new(max_count: usize) -> Self {
         Self { max_count, used_count: 0 }
+    }
+
+    pub(super) fn get_max_count(&self) -> usize {
+        self.max_count
+    }
+
+    /// Adds `count`, and returns whether the total is within the budget.
+    pub(super) fn charge_count(&mut self, count: usize) -> bool {
+        self.used_count += count;
+        self.used_count <= self.max_count
     }
 }
 
@@ -122,6 +132,12 @@ impl ScanResults {
     /// Returns the digest of the scan.
     pub fn digest(&self) -> Hash {
         self.digest
+    }
+
+    /// Iterates over the entry of each owner whose cells were received in a round.
+    pub(super) fn list_entries(&self) -> impl Iterator<Item = (OwnerId, &LoggedEntry)> {
+        let entries = self.entries.iter().filter(|(owner, _)| self.slots.is_filled(*owner));
+        entries.map(|(owner, entry)| (*owner, &**entry))
     }
 
     /// Adds the cells of `result`, if they are authentic and logged.
@@ -226,14 +242,14 @@ impl ScanResults {
     ) -> Result<(), AnswerError> {
         let earlier_count = self.count_groups();
         self.add_cells(owner, cells).map_err(|error| AnswerError::Contribution { owner, error })?;
-        budget.used_count += self.count_groups().saturating_sub(earlier_count);
-        match budget.used_count <= budget.max_count {
+        match budget.charge_count(self.count_groups().saturating_sub(earlier_count)) {
             true => Ok(()),
             false => Err(AnswerError::GroupBudget(budget.max_count)),
         }
     }
 
-    pub(super) fn count_groups(&self) -> usize {
+    /// Returns the number of groups in the results so far.
+    pub fn count_groups(&self) -> usize {
         self.accumulator.group_count()
     }
 

@@ -38,7 +38,7 @@ pub enum AnswerError {
     OnlyRevokedOwners(OwnerId),
     #[error("the statements need more than {MAX_SCANS} scans")]
     TooManyScans,
-    #[error("the scans of the file have more than {0} groups in all")]
+    #[error("the scans of one query have more than {0} groups in all")]
     GroupBudget(usize),
     #[error("the plan does not compute the statement: {0}")]
     Plan(PlanError),

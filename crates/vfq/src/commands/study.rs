@@ -18,6 +18,7 @@ const OWNER_TIMEOUT_SECONDS: f64 = 900.0;
 const MAX_SCRIPT_BYTES: usize = 32 << 20;
 const ANSWER_FILE: &str = "study.vfq";
 const PENDING_FILE: &str = "pending.vfq";
+const PROGRESS_FILE: &str = "progress.vfq";
 const INDEX_FILE: &str = "index.csv";
 const TABLE_PREFIX: &str = "table-";
 
@@ -29,7 +30,7 @@ pub struct StudyCommand {
     #[arg(long, value_name = "NAME")]
     pin: String,
     /// Receives study.vfq, index.csv and one table-N.csv for each statement. An interrupted study
-    /// continues from its pending.vfq
+    /// continues from its progress.vfq
     #[arg(long = "output", value_name = "DIRECTORY")]
     output_directory: PathBuf,
     /// Refuse a table that covers a smaller fraction of the owners or of their rows
@@ -41,8 +42,8 @@ pub struct StudyCommand {
     /// Mask values that rest on 1 to N-1 patients, or records without a patient_id
     #[arg(long, value_name = "N")]
     min_cell_count: Option<u64>,
-    /// The longest wait for an owner's results, and for its attestations [default: 900, and five
-    /// minutes more than one period]
+    /// The longest wait for the next result or row proof, and then for attestations [default: 900,
+    /// and four periods]
     #[arg(long, value_name = "SECONDS")]
     timeout: Option<f64>,
     /// The statements, separated by semicolons
@@ -79,6 +80,7 @@ impl StudyCommand {
                 .map(parse_timeout)
                 .transpose()
                 .map_err(Failure::usage)?,
+            progress_file: &self.output_directory.join(PROGRESS_FILE),
             pending_file: &self.output_directory.join(PENDING_FILE),
         };
         create_private_directory(&self.output_directory).map_err(Failure::usage)?;
@@ -101,6 +103,9 @@ impl StudyCommand {
         let reports = build_reports(&answer, None);
         self.write_tables(&reports)?;
         fs::remove_file(study.pending_file)?;
+        if study.progress_file.exists() {
+            fs::remove_file(study.progress_file)?;
+        }
         self.print_outcome(&reports)
     }
 

@@ -11,6 +11,9 @@ use crate::exit::{CommandResult, Failure};
 use crate::output::ProgressDisplay;
 use crate::process::block_on;
 
+/// The threshold of a summary whose file has none.
+const DEFAULT_MIN_CELL_COUNT: u64 = 11;
+
 #[derive(clap::Args)]
 pub struct SummarizeCommand {
     #[command(flatten)]
@@ -18,7 +21,7 @@ pub struct SummarizeCommand {
     /// The summary to write
     #[arg(long = "output", value_name = "FILE")]
     output_file: PathBuf,
-    /// Raise the mask of the answer's file to N. Required if the file has none
+    /// Raise the mask of the answer's file to N [default: 11 if the file has none]
     #[arg(long, value_name = "N")]
     min_cell_count: Option<u64>,
     /// The time that one certifier gets for receiving and verifying the file
@@ -41,7 +44,9 @@ impl SummarizeCommand {
         let signed = block_on(async {
             let session = open_session(&self.config.path, None).await?;
             let answer = verify_saved_answer(&self.answer_file, session.trust())?;
-            let summary = Summary::new(&answer, self.min_cell_count).map_err(Failure::usage)?;
+            let default = (answer.min_cell_count() <= Some(1)).then_some(DEFAULT_MIN_CELL_COUNT);
+            let summary =
+                Summary::new(&answer, self.min_cell_count.or(default)).map_err(Failure::usage)?;
             let on_progress = Some(ProgressDisplay::create_callback());
             let options = QueryOptions { timeout, on_progress, ..QueryOptions::default() };
             Ok(SignedSummary::request(&session, &answer, summary, &options).await?)

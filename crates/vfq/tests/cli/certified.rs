@@ -151,7 +151,8 @@ fn mask_counts_patients_without_changing_the_owners_or_the_level() {
         let command = "summarize --config DIR/analyst.toml --output DIR/summary.vfq";
         cluster.run_command(&format!("{command} {flags}DIR/{name}"))
     };
-    summarize("", "plain.vfq").assert_failure(2, "needs a threshold");
+    summarize("--min-cell-count=1 ", "plain.vfq").assert_failure(2, "needs a threshold");
+    summarize("", "plain.vfq").assert_failure(2, "patients were not counted");
     summarize(&format!("{mask} "), "plain.vfq").assert_failure(2, "patients were not counted");
     summarize("", "study/study.vfq").assert_success();
     let output = cluster.run_command("verify --trust DIR/trust.toml DIR/summary.vfq");

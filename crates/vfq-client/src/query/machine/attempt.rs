@@ -68,6 +68,7 @@ impl Attempt {
                 &verifier,
                 pair_keys.clone(),
                 grace_period,
+                plan.get_pin().is_some(),
             )
         };
         let lanes =
@@ -185,7 +186,7 @@ impl Attempt {
             && timer.wait_until(now, self.expiry, Timer::Expiry)
             && (is_waiting
                 || uncovered_deadline.is_some_and(|deadline| {
-                    !self.verifier.is_coverage_met(|_| false)
+                    (self.is_pinned() || !self.verifier.is_coverage_met(|_| false))
                         && timer.wait_until(now, deadline, Timer::Progress)
                 }));
         actions.extend(retries.into_iter().filter(|_| is_waiting));
@@ -221,7 +222,7 @@ impl Attempt {
             return Outcome::Shared;
         }
         // The cause may be another analyst's scans, or the owner may have paused meanwhile.
-        if self.round.root_state().get_pin().is_some() {
+        if self.is_pinned() {
             // The caller asks the missing owners again.
         } else if let Some(owner) = find_owner(Failure::Evaluating) {
             let message = format!(
@@ -248,6 +249,7 @@ impl Attempt {
     }
 
     fn check_missing_results(self, lost_owner: Option<OwnerId>) -> Outcome {
+        let is_pinned = self.is_pinned();
         let (verifier, max_repeat_count) = (self.verifier, REPEAT_DELAYS.len());
         // A threshold of 0 asks for an answer over any owners that fit the limit.
         if self.min_coverage > 0.0
@@ -256,13 +258,14 @@ impl Attempt {
             return Outcome::Final(Err(error));
         }
         match find_size_failure(&verifier, &self.round) {
+            Some(failure) if failure.is_transient && is_pinned => {}
             Some(failure) if failure.is_transient => {
                 return Outcome::Transient { result: Err(failure.error), max_repeat_count };
             }
             Some(failure) => return Outcome::Final(Err(failure.error)),
             None => {}
         }
-        if self.round.root_state().get_pin().is_some() {
+        if is_pinned {
             return Outcome::Final(Ok(verifier.into()));
         }
         if let Some(owner) = lost_owner
@@ -279,6 +282,10 @@ impl Attempt {
             return Outcome::Transient { result: Ok(verifier.into()), max_repeat_count };
         }
         Outcome::Final(Ok(verifier.into()))
+    }
+
+    fn is_pinned(&self) -> bool {
+        self.round.root_state().get_pin().is_some()
     }
 
     fn find_coordinator(&self, key: &PublicKey) -> Option<usize> {

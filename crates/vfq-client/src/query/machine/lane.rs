@@ -22,6 +22,7 @@ pub(super) struct LaneResults {
     pub reports: LaneReports,
     verifier: LaneVerifier,
     pair_keys: PairKeys,
+    is_pinned: bool,
     /// For each of the answer's scans in this lane, its index in [`AnswerVerifier::round_scans`]
     /// and in [`LaneVerifier::scans`].
     scans: Vec<(usize, usize)>,
@@ -48,6 +49,7 @@ impl LaneResults {
         answer: &AnswerVerifier,
         pair_keys: PairKeys,
         grace_period: Duration,
+        is_pinned: bool,
     ) -> Self {
         let (mut scans, mut owners) = (Vec::new(), Vec::new());
         for (index, results) in answer.round_scans().iter().enumerate() {
@@ -61,7 +63,7 @@ impl LaneResults {
         owners.dedup();
         let is_shared = verifier.scans().iter().any(|scan| scan.is_shared());
         let reports = LaneReports::new((now, join_time), routes, owners, is_shared, grace_period);
-        Self { reports, verifier, pair_keys, scans, entries: Vec::new() }
+        Self { reports, verifier, pair_keys, is_pinned, scans, entries: Vec::new() }
     }
 
     pub fn id(&self) -> LaneId {
@@ -203,7 +205,7 @@ impl LaneResults {
                 let result = entry.blocks.blocks()[lane_index].find_result(owner)?;
                 answer.round_scans()[index].slots().is_missing(owner).then_some((index, result))
             }));
-            match assess_results(now, &entry, &results) {
+            match assess_results(now, &entry, &results, self.is_pinned) {
                 Ok(()) if entry.is_logged => {
                     results.iter().for_each(|&(index, result)| add_result(answer, index, result));
                     self.reports.record_result(now, entry.coordinator, owner);
@@ -229,15 +231,20 @@ impl LaneResults {
     }
 }
 
-/// Fails unless all of one owner's `results` in `entry` count once that is logged.
+/// Fails unless all of one owner's `results` in `entry` count once that is logged. At a pin, those
+/// with cells count even if others are withheld, which a later round asks for.
 fn assess_results(
     now: Instant,
     entry: &ReceivedEntry,
     results: &[(usize, BlockResult<'_>)],
+    is_pinned: bool,
 ) -> Result<(), Report> {
+    let has_cells = || results.iter().any(|(_, result)| result.status() == ResultStatus::Cells);
+    let is_partial_allowed = is_pinned && has_cells();
     results.iter().try_for_each(|(_, result)| match result.status() {
         _ if result.is_repeated() => Err(Report::Repeated { since: now }),
         ResultStatus::Cells | ResultStatus::Refused(_) => Ok(()),
+        ResultStatus::Withheld(_) if is_partial_allowed => Ok(()),
         ResultStatus::Withheld(refusal) => Err(Report::Unusable(convert_reason(refusal.into()))),
         ResultStatus::InvalidTag if entry.openings.is_empty() => {
             Err(Report::Unusable(ReportedReason::InvalidProof))
@@ -250,7 +257,9 @@ fn assess_results(
 fn add_result(answer: &mut AnswerVerifier, scan_index: usize, result: BlockResult<'_>) {
     let reason = match answer.add_block_result(scan_index, result) {
         Ok(()) => return,
-        Err(ContributionError::Refused(refusal)) => convert_reason(refusal.into()),
+        Err(ContributionError::Refused(refusal) | ContributionError::Withheld(refusal)) => {
+            convert_reason(refusal.into())
+        }
         Err(_) => ReportedReason::InvalidProof,
     };
     answer.report_result_failure(scan_index, result.owner(), reason);

@@ -273,6 +273,7 @@ impl RoundQueue {
             if !asked.is_empty() {
                 (load.asked_count, load.is_broad) =
                     (asked.len(), 2 * asked.len() > active_owners.len());
+                load.is_pinned = is_pinned;
                 load.has_backlog = lane.is_overloaded || !lane.requests.is_empty();
                 lane.window.start_lane(RoundId(state.tree_size()), load, now);
             }

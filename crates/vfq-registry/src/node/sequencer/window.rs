@@ -26,6 +26,7 @@ const ENTRY_TIMEOUT: Duration = Duration::from_millis(500);
 /// The same after a late completion, since owners that lag can take longer for one lane.
 const LAGGING_ENTRY_TIMEOUT: Duration = Duration::from_secs(2);
 /// A lane for a minority of the owners leaves the window after this time. They may all be offline.
+/// So does one at a pin that has no entry.
 const NARROW_LANE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A backlog keeps three lanes in flight. If their fixed cost alone exceeded the queueing time, the
 /// window would shrink without effect. So that time is at least twice the base latency, up to this.
@@ -78,6 +79,8 @@ pub(super) struct LaneLoad {
     pub asked_count: usize,
     /// Whether those are most of the active owners. The latency of a few says nothing of the rest.
     pub is_broad: bool,
+    /// Whether the round has a pin. Owners that are loading it answer nothing, however idle they are.
+    pub is_pinned: bool,
     /// Whether other requests had to wait, or were being refused.
     pub has_backlog: bool,
 }
@@ -97,6 +100,13 @@ struct UnfinishedLane {
     service_start: Duration,
     /// Whether one request was then the whole load.
     is_alone: bool,
+}
+
+impl UnfinishedLane {
+    /// Returns whether further entries must be expected, so that their absence shows a backlog.
+    fn is_awaited(&self) -> bool {
+        self.load.is_broad && !(self.load.is_pinned && self.latest_entry_time.is_none())
+    }
 }
 
 impl Window {
@@ -206,7 +216,7 @@ impl Window {
         }
         self.lanes.retain(|lane| {
             let lifetime = Duration::from_millis(ROUND_LIFETIME_MS);
-            now < lane.start_time + if lane.load.is_broad { lifetime } else { NARROW_LANE_TIMEOUT }
+            now < lane.start_time + if lane.is_awaited() { lifetime } else { NARROW_LANE_TIMEOUT }
         });
         while let Some((index, time)) = self.lanes.iter().enumerate().find_map(|(index, lane)| {
             let time = lane.latest_entry_time?;
@@ -224,7 +234,7 @@ impl Window {
     /// Returns whether a late lane has another behind it, so that a further one would only wait.
     fn has_queued_lane(&self, now: Duration) -> bool {
         let mut lanes =
-            self.lanes.iter().filter(|lane| lane.load.is_broad && lane.latest_entry_time.is_none());
+            self.lanes.iter().filter(|lane| lane.is_awaited() && lane.latest_entry_time.is_none());
         let is_late = |(lane, base): (&UnfinishedLane, _)| {
             now > lane.start_time + base + self.sudden_delay + MAX_ROUND_DURATION
         };

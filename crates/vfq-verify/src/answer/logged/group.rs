@@ -10,13 +10,13 @@ use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{Block, LoggedBlocks, Manifest, ResultBlocks, ScanResult, compute_context};
 
 use super::log::VerifiedLog;
-use super::{LoggedError, Parser};
+use super::saved_rounds::save_rounds;
+use super::{LoggedError, Parser, SavedRound};
 use crate::VerifiedState;
 use crate::answer::{
     AnswerVerifier, CommittedAnswer, CoveragePolicy, ExclusionReason, GroupBudget, ReportedReason,
     Statement, VerifiedAnswer,
 };
-use crate::results::LoggedEntry;
 use crate::row_proof::RowProof;
 
 /// Statements that share their excluded owners.
@@ -29,7 +29,7 @@ pub struct LoggedGroup {
     /// The excluded owners, each with the author's reason.
     pub exclusions: BTreeMap<OwnerId, ReportedReason>,
     /// Each round's manifest and entries.
-    pub rounds: Vec<(Manifest, Vec<SavedEntry>)>,
+    pub rounds: Vec<SavedRound>,
     /// Whether each contribution must have its attestations.
     pub is_certified: bool,
 }
@@ -60,7 +60,7 @@ pub struct SavedBlock {
     pub owners: OwnerSet,
     /// The block.
     pub block: Block,
-    /// The owners whose cells the answer takes from another entry.
+    /// The owners whose cells in this block do not count.
     pub ignored_owners: OwnerSet,
 }
 
@@ -79,27 +79,8 @@ impl LoggedGroup {
     /// Returns the evidence of `answer`, which has none if it was read from a file.
     pub fn new(answer: &VerifiedAnswer) -> Self {
         let summary = answer.summary();
-        // For each entry by log index, the positions that it contributes and the owners that it does not.
-        let mut entries = BTreeMap::<u64, (&LoggedEntry, BTreeMap<u32, Vec<OwnerId>>)>::new();
-        for scan in answer.list_round_scans() {
-            let digest = scan.scan().compute_digest();
-            let used = scan.list_entries().map(|entry| (entry.index, entry));
-            for (index, entry) in BTreeMap::from_iter(used) {
-                let (_, position) = entry.round.find_scan(&digest).expect("the round has the scan");
-                let owners = entry.content.blocks.iter().filter(|block| block.0 == position);
-                let ignored = owners.flat_map(|(_, owners, _)| owners.iter()).filter(|&owner| {
-                    scan.find_entry(owner).is_some_and(|other| other.index != index)
-                });
-                let (_, positions) = entries.entry(index).or_insert((entry, BTreeMap::new()));
-                positions.entry(position).or_default().extend(ignored);
-            }
-        }
-        let mut rounds = BTreeMap::<_, (_, Vec<_>)>::new();
-        for (entry, positions) in entries.into_values() {
-            let round = rounds.entry(entry.round.id());
-            let (_, saved) = round.or_insert_with(|| (entry.round.manifest().clone(), Vec::new()));
-            saved.push(SavedEntry::new(entry, &positions));
-        }
+        let scans = answer.list_round_scans();
+        let rounds = save_rounds(scans.map(|it| (it.scan().compute_digest(), it.list_entries())));
         let exclusions = summary.statements.iter().flat_map(|other| &other.owners.excluded);
         let exclusions = exclusions.map(|exclusion| match exclusion.reason {
             ExclusionReason::Reported(reason) => (exclusion.owner, reason),
@@ -112,7 +93,7 @@ impl LoggedGroup {
             max_unproved_share: summary.max_unproved_share,
             statements: summary.statements.iter().map(|other| other.statement.clone()).collect(),
             exclusions: exclusions.collect(),
-            rounds: rounds.into_values().collect(),
+            rounds,
             is_certified: false,
         }
     }
@@ -214,37 +195,8 @@ impl LoggedGroup {
 }
 
 impl SavedEntry {
-    /// Keeps the blocks at `positions`, each of which has its ignored owners.
-    fn new(entry: &LoggedEntry, positions: &BTreeMap<u32, Vec<OwnerId>>) -> Self {
-        let (received, lane) = (&entry.content.blocks, entry.logged.entry.body.lane.lane);
-        let build_layout = |positions: Vec<u32>| {
-            MultiproofLayout::new(entry.round.count_scans(lane) as u32, &positions)
-        };
-        let digests = received.iter().map(|(position, owners, block)| {
-            let context = compute_context(&entry.round.manifest_digest(), lane, *position);
-            block.compute_digest(&context, owners)
-        });
-        let slots = digests.chain(entry.content.siblings.iter().copied()).collect();
-        let layout = build_layout(received.iter().map(|block| block.0).collect());
-        let tree = layout.and_then(|layout| layout.build_tree(slots).ok());
-        let hashes = tree.zip(build_layout(positions.keys().copied().collect()));
-        let hashes = hashes.and_then(|(tree, layout)| tree.prove(&layout));
-        let blocks = received.iter().cloned().filter_map(|(position, owners, block)| {
-            let ignored_owners = positions.get(&position)?.iter().copied().collect();
-            Some(SavedBlock { position, owners, block, ignored_owners })
-        });
-        Self {
-            logged: entry.logged.clone(),
-            index: entry.index,
-            tree_size: entry.checkpoint.size(),
-            inclusion_proof: entry.inclusion_proof.clone(),
-            blocks: blocks.collect(),
-            siblings: hashes.expect("the blocks have been verified").split_off(positions.len()),
-        }
-    }
-
     /// Adds the cells of each included owner to the scans that still lack them.
-    fn add_cells(
+    pub(super) fn add_cells(
         &self,
         manifest: &Manifest,
         AnswerVerifier { round_scans, participants, .. }: &mut AnswerVerifier,

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use vfq_core::attestation::AttestationProofs;
+use vfq_core::checkpoint::SignedCheckpoint;
 use vfq_core::entry::Entry;
 use vfq_core::hash::Hash;
 use vfq_core::merkle::{LogHasher, TreeHasher, verify_consistency, verify_inclusion};
@@ -37,6 +38,11 @@ impl VerifiedLog {
         let prefix = prefixes.iter().find(|prefix| prefix.size == earlier.size());
         crate::state::verify_extension(earlier, &checkpoint, prefix)?;
         Ok(Self { checkpoint, roots })
+    }
+
+    /// Returns whether the log of `checkpoint` is one of the prefixes.
+    pub fn has_prefix(&self, checkpoint: &SignedCheckpoint) -> bool {
+        self.roots.get(&checkpoint.body.size) == Some(&checkpoint.body.root)
     }
 
     /// Verifies that one of the prefixes has `entry` at its index.

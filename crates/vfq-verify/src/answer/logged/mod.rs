@@ -7,6 +7,7 @@
 mod attestations;
 mod group;
 mod log;
+mod saved_rounds;
 
 use std::collections::BTreeMap;
 
@@ -24,9 +25,10 @@ use vfq_plan::query::Query;
 pub use self::attestations::{Certification, verify_attestation};
 pub use self::group::{CountedEntry, LoggedGroup, SavedBlock, SavedEntry};
 use self::log::VerifiedLog;
+pub use self::saved_rounds::{SavedRound, select_scans};
 use super::{
     AnswerError, AnswerVerifier, Basis, CoveragePolicy, Finality, GroupBudget, PROVE_ALL,
-    PROVE_NONE, ReportedReason, RowProofVerifier, VerifiedAnswer,
+    PROVE_NONE, ReportedReason, RowProofVerifier, StatementSummary, VerifiedAnswer,
 };
 use crate::row_proof::RowProof;
 use crate::{SyncError, Trust, VerifiedState};
@@ -34,13 +36,20 @@ use crate::{SyncError, Trust, VerifiedState};
 /// The most statements in one file.
 pub const MAX_FILE_STATEMENTS: usize = 4_096;
 
+/// The [`GroupBudget`] of a certifier that summarizes a file. A group or a row takes a few hundred
+/// bytes of memory.
+pub const MAX_SUMMARIZED_GROUPS: usize = 1 << 22;
+
 /// Resolves a statement against a schema, or returns what is wrong with it.
 pub type Parser<'a> = &'a dyn Fn(&str, &[Attribute]) -> Result<Query, String>;
 
 /// The inputs of a pending or Certified answer. The analyst signs them, because they stay valid
 /// when an owner is excluded.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct LoggedAnswer<Proofs = BTreeMap<(u32, OwnerId), RowProof>> {
+pub struct LoggedAnswer<
+    Proofs = BTreeMap<(u32, OwnerId), RowProof>,
+    AuthorState = Option<StateUpdate>,
+> {
     /// The key of the analyst who accepted the answer.
     pub author: PublicKey,
     /// The checkpoint and the registry state that it seals.
@@ -58,18 +67,21 @@ pub struct LoggedAnswer<Proofs = BTreeMap<(u32, OwnerId), RowProof>> {
     /// The row proofs that replace logged cells and their attestations, by the index of the
     /// statement among those of all groups, and by owner. File version 1 has none.
     pub row_proofs: Proofs,
+    /// A later state that lists `author`, if the analyst has rotated its key since `state`. File
+    /// version 1 has none.
+    pub author_state: AuthorState,
 }
 
 impl Signable for LoggedAnswer {
     const DOMAIN: &'static str = "vfq/logged-answer/v2";
 }
 
-impl Signable for LoggedAnswer<()> {
+impl Signable for LoggedAnswer<(), ()> {
     const DOMAIN: &'static str = "vfq/logged-answer/v1";
 }
 
-impl From<LoggedAnswer<()>> for LoggedAnswer {
-    fn from(earlier: LoggedAnswer<()>) -> Self {
+impl From<LoggedAnswer<(), ()>> for LoggedAnswer {
+    fn from(earlier: LoggedAnswer<(), ()>) -> Self {
         let LoggedAnswer { author, state, pin, policy, min_cell_count, groups, proofs, .. } =
             earlier;
         Self {
@@ -81,6 +93,7 @@ impl From<LoggedAnswer<()>> for LoggedAnswer {
             groups,
             proofs,
             row_proofs: BTreeMap::new(),
+            author_state: None,
         }
     }
 }
@@ -99,10 +112,16 @@ pub enum LoggedError {
     Sql(String),
     #[error("there are {0} statements, expected 1 to {MAX_FILE_STATEMENTS}")]
     StatementCount(usize),
+    #[error(
+        "the tables of the file have more than {0} rows in all; use HAVING or LIMIT, or divide the study"
+    )]
+    RowCount(usize),
     #[error("a row proof is of statement {index}, but there are {statement_count} statements")]
     SurplusRowProof { index: u32, statement_count: usize },
     #[error("the prefix of size {size} is out of order, or belongs to another history")]
     InvalidPrefix { size: u64 },
+    #[error("the state that lists the author does not follow the answer's in the same history")]
+    InvalidAuthorState,
     #[error("the log does not include the entry at index {index}")]
     MissingEntry { index: u64 },
     #[error("the entry at log index {index} belongs to another round")]
@@ -159,20 +178,28 @@ impl AnswerVerifier {
 
 impl LoggedAnswer {
     /// Returns the results of all statements, and the entries that await attestations. `state` must
-    /// be that of [`Self::state`] and [`Self::pin`], and the caller must have checked the author's signature.
+    /// be that of [`Self::state`] and [`Self::pin`], and the caller must have verified the author's signature
+    /// and any [`Self::author_state`]. `budget` limits the groups of each query, and the rows of all tables.
     pub fn verify(
         &self,
         trust: &Trust,
         state: &VerifiedState,
         parse_query: Parser,
         verify_row_proofs: RowProofVerifier,
-        mut budget: GroupBudget,
+        budget: GroupBudget,
     ) -> Result<(VerifiedAnswer, Vec<CountedEntry>), LoggedError> {
         let statement_count = self.groups.iter().map(|group| group.statements.len()).sum();
         if !(1..=MAX_FILE_STATEMENTS).contains(&statement_count) {
             return Err(LoggedError::StatementCount(statement_count));
         }
         let log = VerifiedLog::verify(trust, state.checkpoint(), &self.proofs)?;
+        if let Some(StateUpdate { checkpoint, .. }) = &self.author_state
+            && (checkpoint.size() <= state.checkpoint().size()
+                || !log.has_prefix(&checkpoint.signed))
+        {
+            return Err(LoggedError::InvalidAuthorState);
+        }
+        let mut row_budget = budget;
         let (catalog, attestations) = (state.current_catalog(), &self.proofs.attestations);
         attestations.iter().try_for_each(|it| verify_attestation(catalog, &log.checkpoint, it))?;
         let mut answer = None::<VerifiedAnswer>;
@@ -188,18 +215,20 @@ impl LoggedAnswer {
             let proofs = row_proofs.split_off(..group.statements.len()).expect("each has a list");
             let has_proofs = proofs.iter().any(|proofs| !proofs.is_empty());
             group.verify_blocks(state, &log)?;
-            let earlier_budget = budget;
             let (mut committed, entries) = group.collect_cells(
                 (state, self.policy),
                 parse_query,
                 proofs,
-                &mut budget,
+                &mut { budget },
                 |_| true,
             )?;
             if has_proofs {
                 committed.add_saved_proofs(proofs, verify_row_proofs)?;
             }
             let mut results = committed.finish()?;
+            if !row_budget.charge_count(results.tables.iter().map(|it| it.rows.len()).sum()) {
+                return Err(LoggedError::RowCount(budget.get_max_count()));
+            }
             if !(PROVE_ALL..=PROVE_NONE).contains(&group.max_unproved_share) {
                 return Err(AnswerError::InvalidShare(group.max_unproved_share).into());
             }
@@ -215,7 +244,7 @@ impl LoggedAnswer {
                 (Err(reason), true) => return Err(reason.into()),
                 (Err(reason), false) => Finality::Uncertifiable(reason),
             };
-            label_results(&mut results, finality, (group, has_proofs), parse_query, earlier_budget);
+            label_results(&mut results, finality, (group, has_proofs), parse_query, budget);
             match &mut answer {
                 Some(answer) => answer.append_results(results),
                 None => answer = Some(results),
@@ -228,6 +257,35 @@ impl LoggedAnswer {
         let mut answer = answer.expect("a statement belongs to a group");
         answer.other_checkpoints.push(log.checkpoint);
         Ok((answer, pending_entries))
+    }
+
+    /// Returns the evidence of only the statement with `index`, over the same owners, with its
+    /// result. `answer` must be the result of [`Self::verify`]. Returns `None` for several groups.
+    pub fn select_statement(
+        &self,
+        answer: &VerifiedAnswer,
+        index: usize,
+    ) -> Option<(Self, VerifiedAnswer)> {
+        let [group] = &self.groups[..] else { return None };
+        let mut selected = answer.to_committed().select_statement(index).finish().ok()?;
+        let StatementSummary { finality, has_changed, basis, .. } =
+            answer.summary.statements[index];
+        let statement = &mut selected.summary.statements[0];
+        (statement.finality, statement.has_changed, statement.basis) =
+            (finality, has_changed, basis);
+        selected.summary.max_unproved_share = answer.summary.max_unproved_share;
+        selected.other_checkpoints.clone_from(&answer.other_checkpoints);
+        let digests = selected.list_round_scans().map(|it| it.scan().compute_digest()).collect();
+        let group = LoggedGroup {
+            max_unproved_share: group.max_unproved_share,
+            rounds: select_scans(&group.rounds, &digests),
+            is_certified: group.is_certified,
+            ..LoggedGroup::new(&selected)
+        };
+        let proofs = self.row_proofs.iter().filter(|(key, _)| key.0 as usize == index);
+        let row_proofs = proofs.map(|(&(_, owner), proof)| ((0, owner), proof.clone())).collect();
+        let policy = selected.summary.policy;
+        Some((Self { policy, groups: vec![group], row_proofs, ..self.clone() }, selected))
     }
 }
 

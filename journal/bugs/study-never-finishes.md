@@ -1,0 +1,8 @@
+# A study stalled for good, and blamed a healthy owner
+
+- **Found by:** model testers of the history and of certificates.
+- **Symptom:** exit code 5 in every run, if a batch exceeded an owner's 5 s, its rate limit or its upload limit, if a certifier rotated its key, if the results' period expired, or if one result took over 7 s of the analyst's link.
+- **Cause:** each round asked a missing owner for the whole batch and discarded a partial reply. A resumed study kept results that could no longer be attested.
+- **Fix:** [progress for each scan and owner](../study-progress.md), with a window for each owner.
+- **Tests:** `tests/test_studies.py`, `window_follows_what_its_owner_delivers`, `concurrent_queries_share_a_window`, `only_the_loss_of_a_replacement_counts_as_a_further_repeat`.
+- **Cost:** `progress.vfq` takes as much disk as `pending.vfq`. After an outage, an owner's window needs up to 12 rounds to reopen. A certifier's rotation can cost a study another period.
