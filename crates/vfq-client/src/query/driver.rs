@@ -72,7 +72,7 @@ enum Reply {
 
 type Calls<'a, T> = FuturesUnordered<BoxFuture<'a, T>>;
 
-/// The clock of the machine. At a pin, it stands still while a slow frame arrives.
+/// The clock of the machine. At a pin, it stands still while a frame is arriving.
 struct MachineClock {
     last_read_time: Instant,
     /// The time for which it has stood still,
@@ -232,7 +232,7 @@ impl Driver<'_> {
     fn read_machine_clock(&mut self) -> std::time::Instant {
         let (clock, now) = (&mut self.clock, Instant::now());
         let elapsed = now - std::mem::replace(&mut clock.last_read_time, now);
-        if clock.lag < clock.max_lag && self.subscriptions.has_slow_frame() {
+        if clock.lag < clock.max_lag && self.subscriptions.has_partial_frame(false) {
             clock.lag = clock.max_lag.min(clock.lag + elapsed);
         }
         (now - clock.lag).into_std()
@@ -381,7 +381,7 @@ impl Driver<'_> {
         let (renewals, permit) = (vec![renewal], Some(self.permit));
         let is_incomplete = || verifier.list_slots().any(|it| it.list_missing().next().is_some());
         let has_saturated_link = self.forecast.has_saturated_link()
-            || self.is_pinned && self.subscriptions.has_slow_frame() && is_incomplete();
+            || self.is_pinned && self.subscriptions.has_partial_frame(true) && is_incomplete();
         Ok(Contributions {
             verifier,
             timed_state,

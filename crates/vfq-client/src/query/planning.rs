@@ -42,7 +42,7 @@ pub struct QueryPlan {
     pub(super) result_bytes: u64,
     /// The state of the query's pin, and the owners to ask in this round for each of the verifier's scans.
     pinned: Option<(VerifiedState, Vec<OwnerSet>)>,
-    /// At a pin, the time for which the round's timers stand still while a slow frame arrives.
+    /// At a pin, the time for which the round's timers stand still while a frame is arriving.
     pub(super) extra_transfer_time: Duration,
 }
 

@@ -24,6 +24,8 @@ use crate::coordinators::Coordinators;
 const RESUBSCRIBE_INTERVAL: Duration = Duration::from_millis(200);
 /// The connections for large results close after this time without a query.
 const BULK_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The longest time between the TLS records of a frame that counts as arriving: 16 KiB at 26 kbit/s.
+const MAX_RECORD_INTERVAL: Duration = Duration::from_secs(5);
 
 /// What a query learns from the subscription at one coordinator.
 pub(super) enum Notice {
@@ -151,9 +153,14 @@ impl Subscriptions {
         self.tasks.lock().iter().any(|(link, _)| is_match(link) && link.is_receiving())
     }
 
-    /// Returns whether a slow frame is arriving from any coordinator.
-    pub(super) fn has_slow_frame(&self) -> bool {
-        self.tasks.lock().iter().any(|(link, _)| link.is_receiving())
+    /// Returns whether any coordinator's frame is incomplete. With `is_slow`, it must have been
+    /// arriving slowly.
+    pub(super) fn has_partial_frame(&self, is_slow: bool) -> bool {
+        self.tasks.lock().iter().any(|(link, _)| {
+            let is_recent = |time: tokio::time::Instant| time.elapsed() < MAX_RECORD_INTERVAL;
+            link.get_receive_progress().has_partial_frame
+                && (!is_slow || link.get_transfer_time().is_some_and(is_recent))
+        })
     }
 
     pub(super) fn sample_links(&self) -> LinkSample {
