@@ -310,3 +310,38 @@ impl Window {
         self.size_us = size_us.clamp(MIN_SIZE_US, self.limits.max_size_us);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    static LIMITS: WindowLimits = WindowLimits {
+        initial_size_us: 32_000.0,
+        max_size_us: 300_000.0,
+        queueing_time: Duration::from_millis(500),
+    };
+
+    #[test]
+    fn lanes_at_pins_that_get_no_entry_hold_up_no_other() {
+        for is_pinned in [false, true] {
+            let (mut window, to_time) = (Window::new(&LIMITS), Duration::from_millis);
+            for round in 0..4 {
+                let load = LaneLoad {
+                    costs_us: [(MemberId(0), 100)].into(),
+                    request_count: 1,
+                    asked_count: 4,
+                    is_broad: true,
+                    is_pinned,
+                    has_backlog: false,
+                };
+                window.start_lane(RoundId(round), load, to_time(300 * round));
+                if round == 0 {
+                    window.record_entry(RoundId(0), 4, to_time(20));
+                }
+            }
+            assert_eq!(window.get_round_capacity(100, to_time(1_000)).is_some(), is_pinned);
+            window.tick(to_time(3_000));
+            assert_eq!(window.is_empty(), is_pinned);
+        }
+    }
+}
