@@ -92,7 +92,9 @@ def test_refusal_shows_the_excluded_owners_and_no_rows(page):
     expect(page.get_by_role("alert")).to_contain_text("Coverage is too low")
     message = page.get_by_role("alert").inner_text()
     assert "Minimum coverage is 99.9%" in message and "min_coverage" not in message
-    assert "1 owner did not reply" in message and message.endswith("Minimum coverage to 95.8%.")
+    assert "1 owner did not reply" in message and message.endswith(
+        "Minimum coverage to 95.8% and run the query again."
+    )
     assert read_table(page, "Excluded owners")[0][0] == str(OFFLINE_ID)
     assert page.get_by_role("table", name="Result").count() == 0
     page.get_by_label("Minimum coverage").fill("95.8")
@@ -332,3 +334,44 @@ def test_verifies_a_file_and_explains_a_failed_query_while_the_network_is_down(p
         run_query(page, "SELECT payer, COUNT(*) FROM records WHERE age = 37 GROUP BY payer")
         expect(page.get_by_role("alert")).to_contain_text("Check this machine's connection")
         assert "127.0.0.1" not in page.get_by_role("alert").inner_text()
+
+
+@pytest.mark.parametrize("timeout", ["2", "100"])
+def test_save_blames_no_owner_while_the_network_is_down(page, cluster, timeout):
+    run_query(page, build_selective_sql("J47"))
+    expect(page.locator(".badge:visible")).to_have_text("Committed")
+    page.get_by_label("Timeout").fill(timeout)
+    with cluster.pause_processes("coordinator"):
+        page.get_by_role("button", name="Save answer").click()
+        expect(page.get_by_role("alert")).to_contain_text("cannot be reached", timeout=60_000)
+
+
+def test_refusal_has_no_warning_about_the_mask(page):
+    page.get_by_label("Minimum coverage").fill("100")
+    run_query(page, BY_SEX)
+    expect(page.locator(".badge:visible")).to_have_text("Refused")
+    expect(page.get_by_role("note")).to_have_count(0)
+
+
+def test_double_click_does_not_press_the_button_that_moves_under_the_pointer(page):
+    run_query(page, BY_SEX)
+    routes, save_button = [], page.get_by_role("button", name="Save answer")
+    page.route("**/saved", lambda route: routes.append(route))
+    with page.expect_request("**/saved"):
+        save_button.click()
+    page.get_by_role("button", name="Cancel").click()
+    expect(page.get_by_role("status")).to_be_hidden()
+    save_button.dispatch_event("click", {"detail": 2})
+    assert page.get_by_role("status").is_hidden()
+
+
+@pytest.mark.parametrize("width", [320, 390])
+def test_page_fits_a_phone(page, width):
+    page.set_viewport_size({"width": width, "height": 700})
+    run_query(page, BY_SEX)
+    page.locator("figure svg").wait_for()
+    page.get_by_text("Checkpoint and verification details").click()
+    overflowing = page.evaluate("""() => [...document.querySelectorAll("html, main, .card")]
+        .filter((element) => element.scrollWidth > element.clientWidth)
+        .map((element) => `${element.tagName} ${element.className}`)""")
+    assert overflowing == []

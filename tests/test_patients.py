@@ -40,3 +40,4 @@ def test_console_counts_patients(page, patient_count):
     run_query(page, SQL)
     expect(page.locator(".statement")).to_contain_text(NOTE)
     expect(page.locator(".statement")).to_contain_text(str(patient_count))
+    expect(page.locator("#mask-unit")).to_have_text("patients")

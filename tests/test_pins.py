@@ -65,6 +65,36 @@ def test_console_labels_the_answer_as_historical(page, pinned_count):
     expect(page.locator(".totals dd")).to_have_text(f"{pinned_count:,}")
 
 
+def test_console_names_the_pin_in_exports_and_history(page, cluster, pinned_count):
+    with vfq.connect(cluster.config) as session:
+        [pin] = session.list_pins()
+    sql = f"SELECT sex, COUNT(*) FROM records WHERE owner_id <> {OFFLINE_ID} GROUP BY 1"
+    run_query(page, sql)
+    page.locator("figure svg").wait_for()
+    page.locator("#pin").select_option(PIN)
+    expect(page.locator(".badge:visible")).to_have_text(
+        "Earlier query: Run to update", timeout=5000
+    )
+    run_query(page, sql)
+    expect(page.locator("figure svg")).to_contain_text(f"{PIN} · checkpoint {pin.checkpoint_size} ")
+    expect(page.locator(".heading")).to_contain_text(f"checkpoint {pin.checkpoint_size} ")
+    with page.expect_download() as download:
+        page.get_by_role("button", name="Download CSV").click()
+    assert download.value.suggested_filename.startswith(f"answer-pin-{PIN}-{pin.checkpoint_size}-")
+    expect(page.locator("#history li").first).to_contain_text(f"pin {PIN}")
+    for index, expected in [(1, ""), (0, PIN)]:
+        page.locator("#history button").nth(index).click()
+        expect(page.locator("#pin")).to_have_value(expected)
+
+
+def test_console_reports_an_outage_at_a_pin(page, cluster, pinned_count):
+    run_query(page, SQL)
+    page.locator("#pin").select_option(PIN)
+    with cluster.pause_processes("coordinator"):
+        run_query(page, SQL)
+        expect(page.get_by_role("alert")).to_contain_text("cannot be reached", timeout=60_000)
+
+
 def test_proxy_prepares_with_the_schema_of_a_pin_named_default(tmp_path):
     def run_in_directory(*arguments):
         run_program(VFQ, *arguments, cwd=tmp_path)

@@ -38,6 +38,15 @@ def session(cluster):
         yield session
 
 
+def test_members_are_named_as_in_the_json(session):
+    answer = session.query(BY_WARD, min_cell_count=11, holders_only=True)
+    members = json.loads(answer.to_json())
+    assert [name for name in members if not hasattr(answer, name)] == []
+    assert (answer.coverage_scope, answer.patients, answer.partly_proved) == ("holders", None, [])
+    assert answer.masking == vfq.Masking(11, [(row, 1) for row in range(4)], True)
+    assert session.query(BY_WARD).masking is None
+
+
 def test_reports_rows_checkpoint_coverage_and_owners(session, rows_by_sex):
     answer = session.query(BY_SEX)
     assert (answer.columns, answer.rows) == (["sex", "n"], rows_by_sex)

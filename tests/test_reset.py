@@ -3,7 +3,9 @@
 import json
 import os
 import signal
+import tomllib
 
+import pytest
 from harness import VFQ, Cluster, is_paused, run_program, wait_until
 
 ROW_COUNT = 100_000
@@ -53,5 +55,29 @@ def test_pin_after_a_reset_counts_no_deleted_row(tmp_path):
             sql = "SELECT age, COUNT(*) FROM records GROUP BY age"
             result = cluster.run_query("--format=json", f"--pin=p{index}", sql)
             assert json.loads(result.stdout)["rows"] == [[30, ROW_COUNT]]
+    finally:
+        cluster.run_command("down")
+
+
+@pytest.mark.parametrize("stored_count", ["0\n", ""], ids=["current", "earlier_release"])
+def test_reset_ends_the_exclusion_of_a_contradicted_owner(tmp_path, stored_count):
+    def list_reasons():
+        sql = "SELECT COUNT(*) FROM records WHERE age > 1"
+        result = cluster.run_query("--format=json", sql, check=False)
+        return [owner["reason"] for owner in json.loads(result.stdout)["excluded"]]
+
+    cluster = Cluster(tmp_path)
+    try:
+        flags = "--owners=0 --analysts=1 --registry-nodes=1 --certifiers=0 --no-audit"
+        cluster.run_command("up", *flags.split())
+        cluster.run_command("add-owner", "clinic")
+        ingest_lines(cluster, ["id,age", "a,99"])
+        session_file = tomllib.loads(cluster.config.read_text())["session_file"]
+        (directory := tmp_path / f"{session_file}.contradicted").mkdir()
+        (directory / "0").write_text(stored_count)
+        assert list_reasons() == ["cross_check_failed"]
+        run_program(VFQ, "owner", "reset", "0", "--config", tmp_path / "steward.toml")
+        wait_until(lambda: is_active(cluster, 1))
+        assert list_reasons() == []
     finally:
         cluster.run_command("down")

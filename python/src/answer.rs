@@ -103,12 +103,13 @@ impl Report {
 
 #[pymethods]
 impl Report {
-    /// Returns the members of [`Self::format_json`] whose size does not grow with owners or rows.
+    /// Returns the members of [`Self::format_json`] apart from the long lists of owners, rows and cells.
     fn format_header_json(&self) -> String {
         let report = &self.0;
         let header = json!({
             "sql": report.sql,
             "min_coverage": report.min_coverage,
+            "coverage_scope": report.coverage_scope,
             "basis": report.basis,
             "assurance": report.assurance,
             "values_changed": report.values_changed,
@@ -123,6 +124,12 @@ impl Report {
             "predating_rows": report.predating_rows,
             "patient_note": report.patients.as_ref().map(ToString::to_string),
             "unkeyed_rows": report.patients.as_ref().and_then(|patients| patients.unkeyed_rows),
+            "patients": report.patients,
+            "masking": report.table.as_ref().and_then(|table| table.masking.as_ref()).map(|masking| {
+                json!({"min_cell_count": masking.min_cell_count, "counts_patients": masking.counts_patients})
+            }),
+            "partly_proved": report.partly_proved,
+            "reset_since": report.reset_since,
             "warnings": report.warnings,
             "stats": report.stats,
         });

@@ -12,6 +12,8 @@ from ._types import (
     Coverage,
     ExcludedOwner,
     IncludedOwner,
+    Masking,
+    Patients,
     PinnedCheckpoint,
     Stats,
 )
@@ -23,6 +25,7 @@ class Report:
     Attributes:
         sql: The statement, with its parameters written as literals.
         min_coverage: The coverage that was required.
+        coverage_scope: Among which owners coverage is measured: `all` or `holders`.
         basis: Which contributions have row proofs: `on_demand_exact`, `on_demand_bounded` or
             `on_demand`. Only an old saved answer has `standing`.
         assurance: `proved` if every included owner has a row proof, `certified` if each has three
@@ -36,6 +39,9 @@ class Report:
             predate it and so hold NULL.
         patient_note: With `patient_id`, says that people are counted at each site.
         unkeyed_rows: The matching rows without a `patient_id`, if the statement counted them.
+        patients: With `patient_id`, those two as in the JSON.
+        partly_proved: The owners that have proved only their large cells.
+        reset_since: The included owners that were reset since, if `verify` has asked the network.
         warnings: Why the result may not be what was meant. Each is also a `ResultWarning`.
     """
 
@@ -45,6 +51,7 @@ class Report:
         self._report = report
         self.sql: str = header["sql"]
         self.min_coverage: float = header["min_coverage"]
+        self.coverage_scope: str = header["coverage_scope"]
         self.basis: Basis = header["basis"]
         self.assurance: Assurance = header["assurance"]
         self.values_changed: bool | None = header["values_changed"]
@@ -59,6 +66,10 @@ class Report:
         self.predating_rows: dict[str, int] = header["predating_rows"]
         self.patient_note: str | None = header["patient_note"]
         self.unkeyed_rows: int | None = header["unkeyed_rows"]
+        self.patients = Patients(**header["patients"]) if header["patients"] else None
+        self.partly_proved: list[int] = header["partly_proved"]
+        self.reset_since: list[int] | None = header["reset_since"]
+        self._masking = header["masking"]
         self.warnings: list[str] = header["warnings"]
         self.stats = Stats(stats["answer_bytes"], stats["verify_ms"], stats["latency_ms"])
 
@@ -71,6 +82,13 @@ class Report:
     def excluded(self) -> list[ExcludedOwner]:
         """The other owners that the statement selects, by ascending `owner_id`."""
         return [ExcludedOwner(*fields) for fields in self._report.list_excluded()]
+
+    @cached_property
+    def masking(self) -> Masking | None:
+        """The mask of an answer with `min_cell_count`."""
+        if self._masking is None:
+            return None
+        return Masking(cells=self._report.list_masked_cells(), **self._masking)
 
     def to_json(self) -> str:
         """Returns what `vfq query --format json` prints."""

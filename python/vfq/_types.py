@@ -102,6 +102,23 @@ class ExcludedOwner:
 
 
 @dataclass(frozen=True, slots=True)
+class Masking:
+    """A mask, and the row index and the column index of each cell that it has replaced."""
+
+    min_cell_count: int
+    cells: list[tuple[int, int]]
+    counts_patients: bool
+
+
+@dataclass(frozen=True, slots=True)
+class Patients:
+    """What counts of patients mean. `unkeyed_rows` is `None` if it is unknown or masked."""
+
+    note: str
+    unkeyed_rows: int | None
+
+
+@dataclass(frozen=True, slots=True)
 class Stats:
     """The cost of an answer."""
 

@@ -5,7 +5,7 @@ import { createElement } from "./dom.js";
 import { formatCell, formatCount, formatExact, formatPercentage } from "./format.js";
 import { createTable } from "./table.js";
 
-/** @import { Column, Statement, Table } from "./api.js" */
+/** @import { Column, ExcludedOwner, Statement, Table } from "./api.js" */
 /** @import { ChartSource } from "./chart.js" */
 
 /** @type {Column[]} */
@@ -25,10 +25,10 @@ const EXCLUDED_COLUMNS = [
  * @param {HTMLButtonElement[]} options.actions
  */
 export function createStatementCard(statement, { chartSource, showsSql, actions }) {
-  const { status, checkpoint, table, latency_ms } = statement;
+  const { status, checkpoint, pin, table, committed_table, latency_ms } = statement;
   const facts = [
     ...(table ? [formatCount(table.row_count, "row")] : []),
-    `checkpoint ${checkpoint.size}`,
+    `checkpoint ${(pin ?? checkpoint).size}`,
     `${formatExact(Math.ceil(latency_ms))} ms`,
   ];
   const heading = createElement(
@@ -44,19 +44,26 @@ export function createStatementCard(statement, { chartSource, showsSql, actions 
   for (const warning of statement.warnings) {
     card.append(createElement("p", { class: "card message warning", role: "note" }, warning));
   }
-  if (table) card.append(createResult(table, chartSource));
+  if (table) card.append(createResult(table, committed_table, chartSource));
+  if (committed_table) {
+    const label = "Earlier Committed result";
+    const title = createElement("summary", {}, label);
+    card.append(createElement("details", {}, title, createTable(committed_table, label)));
+  }
   card.append(createCoverage(statement), createDetails(statement));
   return card;
 }
 
 /**
  * @param {Table} table
+ * @param {Table | null} committedTable
  * @param {ChartSource} chartSource
  */
-function createResult(table, chartSource) {
+function createResult(table, committedTable, chartSource) {
   const { columns, rows } = table;
   const hasKeys = columns.some((column) => column.is_key);
-  if (!hasKeys && rows.length === 1) {
+  // Only a table has room for marks.
+  if (!hasKeys && rows.length === 1 && !table.claimed_rows?.length && !committedTable) {
     const totals = columns.map((column, index) =>
       createElement(
         "div",
@@ -66,7 +73,11 @@ function createResult(table, chartSource) {
     );
     return createElement("dl", { class: "totals" }, ...totals);
   }
-  const result = createElement("div", { class: "result" }, createTable(table, "Result"));
+  const result = createElement(
+    "div",
+    { class: "result" },
+    createTable(table, "Result", committedTable),
+  );
   if (hasKeys && rows.length > 1 && columns.some((column) => column.is_measure)) {
     result.append(createChart(table, chartSource));
   }
@@ -83,16 +94,12 @@ function createCoverage({ coverage, min_coverage, included_count, owner_count, e
     createMeter(owners, coverage.owners, min_coverage),
     createMeter("Records", coverage.rows, min_coverage),
   );
-  const rows = excluded.map((owner) => {
-    const reason = `${owner.reason} (${owner.reason_verified ? "verified" : "reported"})`;
-    return [`${owner.owner_id}`, owner.kind, owner.region, reason, `${owner.row_count}`];
-  });
   const exclusions = createElement(
     "div",
     {},
-    createElement("h2", {}, formatCount(rows.length, "excluded owner")),
-    rows.length > 0
-      ? createTable({ columns: EXCLUDED_COLUMNS, rows, row_count: rows.length }, "Excluded owners")
+    createElement("h2", {}, formatCount(excluded.length, "excluded owner")),
+    excluded.length > 0
+      ? createExclusionTable(excluded)
       : createElement(
           "p",
           { class: "muted" },
@@ -100,6 +107,18 @@ function createCoverage({ coverage, min_coverage, included_count, owner_count, e
         ),
   );
   return createElement("div", { class: "coverage" }, meters, exclusions);
+}
+
+/** @param {ExcludedOwner[]} excluded */
+export function createExclusionTable(excluded) {
+  const rows = excluded.map((owner) => {
+    const reason = `${owner.reason} (${owner.reason_verified ? "verified" : "reported"})`;
+    return [`${owner.owner_id}`, owner.kind, owner.region, reason, `${owner.row_count}`];
+  });
+  return createTable(
+    { columns: EXCLUDED_COLUMNS, rows, row_count: rows.length },
+    "Excluded owners",
+  );
 }
 
 /**

@@ -23,6 +23,7 @@ import { getMinCellCount } from "./settings.js";
  * @property {number} owner_count
  * @property {number} row_count
  * @property {Attribute[]} attributes
+ * @property {boolean} has_patient_key
  * @property {{name: string, created_at: string}[]} pins
  * @property {Settings} settings
  */
@@ -30,7 +31,7 @@ import { getMinCellCount } from "./settings.js";
 /** @typedef {string | null | {masked: true}} Cell */
 /** @typedef {"integer" | "decimal" | "float" | "text" | "date" | "boolean"} ColumnType */
 /** @typedef {{name: string, type: ColumnType, is_key: boolean, is_measure?: boolean}} Column */
-/** @typedef {{columns: Column[], rows: Cell[][], row_count: number}} Table */
+/** @typedef {{columns: Column[], rows: Cell[][], row_count: number, claimed_rows?: number[]}} Table */
 
 /**
  * @typedef {object} ExcludedOwner
@@ -48,6 +49,7 @@ import { getMinCellCount } from "./settings.js";
  * @property {string} digest Identifies `sql` in the names of files and in charts.
  * @property {{label: string, severity: "success" | "warning" | "danger"}} status
  * @property {{size: number, root: string, timestamp_ms: number}} checkpoint
+ * @property {{name: string, size: number} | null} pin
  * @property {{owners: number, rows: number}} coverage
  * @property {number} min_coverage
  * @property {number} included_count
@@ -57,6 +59,7 @@ import { getMinCellCount } from "./settings.js";
  * @property {string[]} warnings
  * @property {number} latency_ms
  * @property {Table | null} table
+ * @property {Table | null} committed_table The Committed result, if certification has changed it.
  */
 
 /**

@@ -1,9 +1,10 @@
-// The queries that this browser has run, newest first. Only their text is stored, never a result.
+// The queries that this browser has run, newest first. Only their text and pin are stored, never a result.
 
 import { createButton, createElement, getElement } from "./dom.js";
 import { replaceSql } from "./editor.js";
+import { selectPin } from "./settings.js";
 
-/** @typedef {{sql: string, timestamp_ms: number}} Entry */
+/** @typedef {{sql: string, pin?: string | null, timestamp_ms: number}} Entry */
 
 const HISTORY_KEY = "vfq.history.v1";
 const MAX_ENTRIES = 50;
@@ -19,10 +20,13 @@ export function initializeHistory() {
   showHistory();
 }
 
-/** @param {string} sql */
-export function recordQuery(sql) {
-  const others = readEntries().filter((entry) => entry.sql !== sql);
-  const entries = [{ sql, timestamp_ms: Date.now() }, ...others].slice(0, MAX_ENTRIES);
+/**
+ * @param {string} sql
+ * @param {string | null} pin
+ */
+export function recordQuery(sql, pin) {
+  const others = readEntries().filter((entry) => entry.sql !== sql || (entry.pin ?? null) !== pin);
+  const entries = [{ sql, pin, timestamp_ms: Date.now() }, ...others].slice(0, MAX_ENTRIES);
   while (JSON.stringify(entries).length > MAX_STORED_CHARACTERS) entries.pop();
   if (entries.length > 0) storeEntries(entries);
 }
@@ -39,11 +43,17 @@ function storeEntries(entries) {
 }
 
 function showHistory() {
-  const items = readEntries().map(({ sql, timestamp_ms }) => {
+  const items = readEntries().map(({ sql, pin, timestamp_ms }) => {
     const excerpt = sql.slice(0, 500);
-    const button = createButton("", () => replaceSql(sql), { title: excerpt });
+    const restoreQuery = () => {
+      replaceSql(sql);
+      // An entry of an earlier release does not say whether it had a pin.
+      if (pin !== undefined) selectPin(pin);
+    };
+    const button = createButton("", restoreQuery, { title: excerpt });
     button.append(createElement("span", {}, excerpt));
     const time = createElement("p", { class: "muted" }, TIME_FORMAT.format(timestamp_ms));
+    if (pin) time.append(` · pin ${pin}`);
     return createElement("li", {}, button, time);
   });
   getElement("history", HTMLUListElement).replaceChildren(...items);

@@ -13,6 +13,9 @@ import { getSettings, hasSettings, initializeSettings, showPins } from "./settin
 const queryForm = getElement("query", HTMLFormElement);
 const answerFile = getElement("answer-file", HTMLInputElement);
 
+/** @type {HTMLButtonElement | null} */
+let clickedButton = null;
+
 async function connectToProxy() {
   // The fragment is never sent in a request. Removing it keeps it out of copied links.
   const token = new URLSearchParams(location.hash.slice(1)).get("token");
@@ -31,6 +34,9 @@ function showNetwork(network) {
   const { origin, owner_count, row_count } = network;
   const facts = [origin, formatCount(owner_count, "owner"), `${formatCompact(row_count)} records`];
   getElement("network", HTMLElement).textContent = facts.join(" · ");
+  getElement("mask-unit", HTMLElement).textContent = network.has_patient_key
+    ? "patients"
+    : "records";
   showAttributes(network);
   showPins(network.pins);
 }
@@ -40,7 +46,7 @@ async function submitQuery() {
   const query = { sql: getSql(), settings: getSettings() };
   clearOutcome();
   markError(null);
-  recordQuery(query.sql);
+  recordQuery(query.sql, query.settings.pin);
   const outcome = await runRequest("Asking the owners", (signal, onProgress) =>
     sendQuery(query, signal, onProgress),
   );
@@ -63,6 +69,20 @@ async function verifyChosenFile() {
   await showOutcome(outcome, null);
 }
 
+/**
+ * The first click of a double click can move another button under the pointer.
+ * @param {MouseEvent} event
+ */
+function ignoreMisdirectedClick(event) {
+  const button = event.target instanceof Element ? event.target.closest("button") : null;
+  if (event.detail < 2) {
+    clickedButton = button;
+  } else if (button && button !== clickedButton) {
+    event.preventDefault();
+    event.stopPropagation();
+  }
+}
+
 function submitToken() {
   storeToken(getElement("token", HTMLInputElement).value);
   return connectToProxy();
@@ -73,10 +93,8 @@ initializeHistory();
 queryForm.addEventListener("submit", reportErrors(submitQuery));
 queryForm.addEventListener("input", markOutdated);
 getElement("login-form", HTMLFormElement).addEventListener("submit", reportErrors(submitToken));
-getElement("cancel", HTMLButtonElement).addEventListener("click", (event) => {
-  // This button appears under the pointer between the two clicks of a double click on another one.
-  if (event.detail < 2) cancelRequest();
-});
+getElement("cancel", HTMLButtonElement).addEventListener("click", cancelRequest);
+document.addEventListener("click", ignoreMisdirectedClick, { capture: true });
 getElement("verify", HTMLButtonElement).addEventListener("click", () => answerFile.click());
 answerFile.addEventListener("change", reportErrors(verifyChosenFile));
 window.addEventListener("hashchange", reportErrors(connectToProxy));

@@ -1,13 +1,13 @@
 // Keeps the outcome on the page consistent with the mask and the editor, and downloads its files.
 
 import { reportErrors, runRequest, showError, showNote } from "./activity.js";
-import { createStatementCard } from "./answer.js";
+import { createExclusionTable, createStatementCard } from "./answer.js";
 import { fetchAnswerPart, finalizeAnswer, prepareAnswerFile } from "./api.js";
 import { createButton, downloadFile, getElement } from "./dom.js";
 import { getSql } from "./editor.js";
 import { getMinCellCount, getSettings } from "./settings.js";
 
-/** @import { Outcome, Query } from "./api.js" */
+/** @import { Failure, Outcome, Query } from "./api.js" */
 /** @typedef {{outcome: Outcome, query: Query | null}} Shown A saved answer has no `query`. */
 
 const SAVE_ADVICE =
@@ -66,7 +66,7 @@ export async function refreshOutcome() {
 /** Replaces the status of an answer whose query differs from the one in the editor. */
 export function markOutdated() {
   const describeQuery = (/** @type {Query} */ { sql, settings }) =>
-    JSON.stringify([sql.trim(), settings.min_coverage, settings.holders_only]);
+    JSON.stringify([sql.trim(), settings.min_coverage, settings.holders_only, settings.pin]);
   const isOutdated =
     !!shown?.query &&
     describeQuery(shown.query) !== describeQuery({ sql: getSql(), settings: getSettings() });
@@ -116,7 +116,7 @@ async function saveAnswer(outcome, query) {
   const { error } = await runRequest("Saving the answer", (signal, onProgress) =>
     prepareAnswerFile(outcome, settings, signal, onProgress),
   );
-  if (error) return showError({ ...error, title: "The answer was not saved" });
+  if (error) return showFailure(outcome, { ...error, title: "The answer was not saved" });
   const content = await (await fetchAnswerPart(outcome, "saved")).blob();
   // Saving can add proofs, which changes the status but no value.
   await refreshOutcome();
@@ -134,12 +134,27 @@ async function waitForCertified(outcome, query) {
   const certified = await runRequest("Waiting for the certifiers", (signal, onProgress) =>
     finalizeAnswer(outcome, settings, signal, onProgress),
   );
-  if (certified.error)
-    return showError({ ...certified.error, title: "The answer is not Certified" });
-  await showOutcome(certified, query);
+  if (!certified.error) return showOutcome(certified, query);
+  const excluded = certified.statements.flatMap((statement) => statement.excluded);
+  const owners = [...new Map(excluded.map((owner) => [owner.owner_id, owner])).values()];
+  const extras = owners.length > 0 ? [createExclusionTable(owners)] : [];
+  showFailure(outcome, { ...certified.error, title: "The answer is not Certified" }, ...extras);
+}
+
+/**
+ * Shows the failure of an action on `outcome`, and removes an answer that was proved false.
+ * @param {Outcome} outcome
+ * @param {Failure} failure
+ * @param {Node[]} extras
+ */
+function showFailure(outcome, failure, ...extras) {
+  if (failure.kind === "verification" && shown?.outcome.answer_id === outcome.answer_id) {
+    clearOutcome();
+  }
+  showError(failure, ...extras);
 }
 
 /** @param {Outcome["statements"][number]} statement */
-function nameFile({ checkpoint, digest }) {
-  return `answer-${checkpoint.size}-${digest}`;
+function nameFile({ checkpoint, pin, digest }) {
+  return `answer-${pin ? `pin-${pin.name}-${pin.size}` : checkpoint.size}-${digest}`;
 }

@@ -84,6 +84,19 @@ export function showPins(pins) {
   getElement("pin-label", HTMLLabelElement).hidden = labels.size === 1;
 }
 
+/**
+ * Selects the pin `name`, even if it was removed, or the current rows.
+ * @param {string | null} name
+ */
+export function selectPin(name) {
+  if (name && ![...pin.options].some((option) => option.value === name)) {
+    pin.append(createElement("option", { value: name }, `pin ${name} (removed)`));
+    getElement("pin-label", HTMLLabelElement).hidden = false;
+  }
+  pin.value = name ?? "";
+  pin.dispatchEvent(new Event("input", { bubbles: true }));
+}
+
 /** @returns {Settings} */
 export function getSettings() {
   if (!defaults) throw new Error("The page is not connected to the proxy. Reload it.");

@@ -290,8 +290,11 @@ fn build_report(
         let uncertified = ExclusionReason::Reported(ReportedReason::Uncertified);
         let ids = owners.excluded.iter().filter(|it| it.reason == uncertified).map(|it| it.owner.0);
         warnings.push(format!(
-            "the values differ from the Committed answer, because these owners were not certified: {}",
-            summary::format_ids(&Vec::from_iter(ids))
+            "the values differ from the Committed answer, because {} not certified",
+            match &Vec::from_iter(ids)[..] {
+                [id] => format!("owner {id} was"),
+                ids => format!("owners {} were", summary::format_ids(ids)),
+            }
         ));
     }
     Report {

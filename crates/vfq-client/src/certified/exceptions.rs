@@ -3,14 +3,14 @@
 //! Only this analyst's tags attribute such a lie. An analyst and a coordinator could forge those
 //! against an honest owner, so the registry accepts no report, and the exclusion is local.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::timeout;
 use vfq_core::ids::OwnerId;
-use vfq_files::{FileError, create_private_directory, open_private_file};
+use vfq_files::{create_private_directory, write_atomically};
 use vfq_protocol::row_proofs::Priority;
 use vfq_verify::answer::{CommittedAnswer, ExclusionReason, PROVE_ALL, ReportedReason};
 
@@ -20,11 +20,12 @@ use crate::{Answer, Session};
 /// The longest wait for the row proofs of the excepted contributions.
 const PROOF_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// The owners whose rows have contradicted a contribution. With a session file, each has an empty
-/// file that is named by its identifier.
+/// The owners whose rows have contradicted a contribution, each with its `reset_count` at that time.
+/// With a session file, each has a file that is named by its identifier and holds that count.
 pub(crate) struct ContradictedOwners {
     directory: Option<PathBuf>,
-    owners: Mutex<BTreeSet<OwnerId>>,
+    /// An earlier release stored no count.
+    reset_counts: Mutex<BTreeMap<OwnerId, Option<u32>>>,
 }
 
 impl ContradictedOwners {
@@ -32,16 +33,28 @@ impl ContradictedOwners {
     pub fn load(session_file: Option<&Path>) -> Self {
         let directory = session_file.map(|path| path.with_added_extension("contradicted"));
         let entries = directory.iter().flat_map(std::fs::read_dir).flatten().flatten();
-        let owners = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
-        Self { owners: Mutex::new(owners.map(OwnerId).collect()), directory }
+        let reset_counts = entries.filter_map(|entry| {
+            let owner = OwnerId(entry.file_name().to_str()?.parse().ok()?);
+            let text = std::fs::read_to_string(entry.path()).unwrap_or_default();
+            Some((owner, text.trim().parse().ok()))
+        });
+        Self { reset_counts: Mutex::new(reset_counts.collect()), directory }
     }
 
-    /// Excludes them from `answer`, unless it is at a pin, whose numbers must not change.
+    /// Excludes those that were not reset since from `answer`, unless it is at a pin, whose numbers
+    /// must not change.
     pub fn exclude_owners(&self, answer: &mut CommittedAnswer) {
         if answer.state().get_pin().is_some() {
             return;
         }
-        for &owner in &*self.owners.lock() {
+        let reset_counts = self.reset_counts.lock().clone();
+        for (owner, reset_count) in reset_counts {
+            let Some(record) = answer.state().get_owner(owner) else { continue };
+            match reset_count {
+                Some(reset_count) if reset_count < record.reset_count => continue,
+                Some(_) => {}
+                None => self.add_owner(owner, record.reset_count),
+            }
             let mut statements = answer.statements().iter();
             if statements.any(|statement| !statement.list_logged_cells(owner).is_empty()) {
                 answer.report_exclusion(owner, ReportedReason::CrossCheckFailed);
@@ -49,12 +62,21 @@ impl ContradictedOwners {
         }
     }
 
-    fn add_owner(&self, owner: OwnerId) -> Result<(), FileError> {
-        self.owners.lock().insert(owner);
-        let Some(directory) = &self.directory else { return Ok(()) };
-        create_private_directory(directory)?;
-        let path = directory.join(owner.to_string());
-        open_private_file(&path).map(drop).map_err(FileError::with_path(&path))
+    fn add_owner(&self, owner: OwnerId, reset_count: u32) {
+        let mut reset_counts = self.reset_counts.lock();
+        let stored_count = reset_counts.entry(owner).or_default();
+        // A lie in an old answer must not end the exclusion for a later one.
+        if *stored_count >= Some(reset_count) {
+            return;
+        }
+        *stored_count = Some(reset_count);
+        let Some(directory) = &self.directory else { return };
+        let (path, text) = (directory.join(owner.to_string()), format!("{reset_count}\n"));
+        let result = create_private_directory(directory)
+            .and_then(|()| write_atomically(&path, text.as_bytes()));
+        if let Err(error) = result {
+            tracing::warn!(%error, "cannot store the exclusion");
+        }
     }
 }
 
@@ -72,9 +94,9 @@ impl Session {
         for &owner in owners {
             if committed.get_exclusion(owner) == Some(ExclusionReason::CrossCheckFailed) {
                 tracing::warn!(%owner, "the owner's rows contradict its contribution; later answers exclude it");
-                if let Err(error) = self.contradicted_owners().add_owner(owner) {
-                    tracing::warn!(%error, "cannot store the exclusion");
-                }
+                let record = answer.summary().state.get_owner(owner);
+                let reset_count = record.expect("the answer includes the owner").reset_count;
+                self.contradicted_owners().add_owner(owner, reset_count);
             }
         }
     }

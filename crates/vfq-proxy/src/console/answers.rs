@@ -31,6 +31,8 @@ pub(super) struct RetainedAnswer {
     /// For an uploaded answer, the included owners that have been reset since.
     pub reset_owners: Option<Vec<OwnerId>>,
     pub note: Option<String>,
+    /// For a Certified answer, the Committed one that it replaces.
+    pub committed: Option<Answer>,
     /// The same values as `answer`, with everything that its file needs, once it has been saved.
     pub saved: OnceLock<Answer>,
 }
@@ -72,12 +74,16 @@ impl RetainedAnswer {
             discredited: None,
             reset_owners: None,
             note: None,
+            committed: None,
             saved: OnceLock::new(),
         }
     }
 
     pub fn build_outcome(&self, min_cell_count: Option<u64>) -> Outcome {
         let reports = self.build_reports(min_cell_count);
+        let earlier_reports =
+            (self.committed.iter()).flat_map(|committed| build_reports(committed, min_cell_count));
+        let mut earlier_tables = earlier_reports.map(|report| report.table);
         Outcome {
             answer_id: Some(self.id.clone()),
             min_cell_count,
@@ -87,7 +93,11 @@ impl RetainedAnswer {
                 && self.saved.get().is_none()
                 && self.answer.check_certifiable().is_ok(),
             statements: (reports.iter().zip(&self.answer.summary().statements))
-                .map(|(report, statement)| StatementView::new(report, Some(&statement.query)))
+                .map(|(report, statement)| {
+                    let earlier = earlier_tables.next().flatten();
+                    let earlier = earlier.filter(|_| report.values_changed == Some(true));
+                    StatementView::new(report, Some(&statement.query), earlier.as_ref())
+                })
                 .collect(),
             error: self.discredited.as_deref().and_then(ErrorView::from_discredited),
             note: self.note.clone(),

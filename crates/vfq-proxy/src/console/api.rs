@@ -13,10 +13,12 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
 use tokio::sync::mpsc;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use vfq_client::{
-    ErrorKind, MAX_TIMEOUT_SECONDS, QueryError, QueryOptions, QuerySettings, verify_answer_file,
+    ErrorKind, MAX_TIMEOUT_SECONDS, PinError, QueryError, QueryOptions, QuerySettings,
+    verify_answer_file,
 };
+use vfq_core::schema::find_patient_key;
 use vfq_plan::table::Cell;
 use vfq_report::{escape_for_terminal, list_attributes, list_pins, report_discredited_owners};
 use vfq_sql::{MAX_ANSWER_BYTES, MAX_SQL_BYTES, split_statements};
@@ -33,6 +35,8 @@ const FRAUD_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 const OFFLINE_NOTE: &str = "The network did not reply. The file's proofs are verified, which needs \
     no network. Whether an included owner was later proved dishonest is known only up to the \
     proxy's last contact with the network.";
+/// The time between two checks of the coordinators during a wait for owners.
+const OUTAGE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The longest query request, which leaves room for JSON escapes.
 const MAX_QUERY_BYTES: u64 = 2 * MAX_SQL_BYTES as u64;
 /// The longest saved answer, which also holds cross-checks and the registry state.
@@ -63,6 +67,7 @@ impl Console {
             "owner_count": roots.len(),
             "row_count": roots.iter().map(|root| root.row_count).sum::<u64>(),
             "attributes": attributes,
+            "has_patient_key": find_patient_key(state.catalog().attributes()).is_some(),
             "pins": list_pins(state.catalog()),
             "settings": self.backend.default_settings,
         });
@@ -73,7 +78,11 @@ impl Console {
         let QueryRequest { sql, settings } = read_json(body).await?;
         let min_cell_count = settings.min_cell_count;
         stream_operation(settings, move |options| async move {
-            self.run_script(&sql, &options, min_cell_count).await
+            let operation = self.run_script(&sql, &options, min_cell_count);
+            match options.pin {
+                Some(_) => self.require_network(operation).await,
+                None => operation.await,
+            }
         })
     }
 
@@ -81,7 +90,7 @@ impl Console {
     pub(super) async fn start_saving(self: Arc<Self>, id: &str, body: Incoming) -> HttpResult {
         let retained = self.answers.find_answer(id)?;
         stream_operation(read_json(body).await?, move |options| async move {
-            self.save_answer(&retained, &options).await
+            self.require_network(self.save_answer(&retained, &options)).await
         })
     }
 
@@ -100,7 +109,9 @@ impl Console {
             let session = &self.backend.session;
             let answer =
                 session.finalize_answer(&retained.answer, None, options.on_progress).await?;
-            Ok(self.answers.insert_answer(RetainedAnswer::new(answer), min_cell_count))
+            let mut certified = RetainedAnswer::new(answer);
+            certified.committed = Some(retained.answer.clone());
+            Ok(self.answers.insert_answer(certified, min_cell_count))
         })
     }
 
@@ -115,6 +126,38 @@ impl Console {
             Err(error) => Outcome::from(&error),
         };
         Ok(build_json_response(&outcome))
+    }
+
+    /// Runs `operation`, which waits for owners until its timeout, but reports an outage of the
+    /// coordinators as soon as a query without a pin would.
+    async fn require_network(
+        &self,
+        operation: impl Future<Output = Result<Outcome, QueryError>>,
+    ) -> Result<Outcome, QueryError> {
+        let session = &self.backend.session;
+        let outage = async {
+            loop {
+                sleep(OUTAGE_CHECK_INTERVAL).await;
+                if let Err(error @ QueryError::Unavailable(_)) = session.get_recent_state().await {
+                    return Ok(Outcome::from(&error));
+                }
+            }
+        };
+        let checked_operation = async {
+            let result = operation.await;
+            // Owners are to blame only if the coordinators reply.
+            if let Err(QueryError::ProofsPending { .. } | QueryError::Pin(PinError::Pending { .. })) =
+                result
+                && let Err(error @ QueryError::Unavailable(_)) = session.sync().await
+            {
+                return Ok(Outcome::from(&error));
+            }
+            result
+        };
+        tokio::select! {
+            result = checked_operation => result,
+            result = outage => result,
+        }
     }
 
     async fn run_script(

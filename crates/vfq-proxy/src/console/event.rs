@@ -9,7 +9,7 @@ use vfq_core::hash::hash_value;
 use vfq_plan::query::{Formula, Operation, Query, Term};
 use vfq_plan::table::Cell;
 use vfq_report::{
-    CheckpointReport, ExcludedOwner, Report, ReportTable, build_refusal_reports,
+    CheckpointReport, ExcludedOwner, PinReport, Report, ReportTable, build_refusal_reports,
     escape_for_terminal,
 };
 
@@ -52,6 +52,7 @@ pub(super) struct StatementView {
     digest: String,
     status: Status,
     checkpoint: CheckpointReport,
+    pin: Option<PinReport>,
     coverage: Coverage,
     min_coverage: f64,
     included_count: u64,
@@ -61,6 +62,8 @@ pub(super) struct StatementView {
     warnings: Vec<String>,
     latency_ms: f64,
     table: Option<TableView>,
+    /// The Committed result, if certification has changed it.
+    committed_table: Option<TableView>,
 }
 
 /// Cells are strings, because a JavaScript number cannot hold every sum exactly.
@@ -116,7 +119,10 @@ impl From<&QueryError> for Outcome {
         // A refusal is not retained, so a later mask could not apply to it: mask every count.
         let reports = build_refusal_reports(error, Some(u64::MAX)).unwrap_or_default();
         Self {
-            statements: reports.iter().map(|report| StatementView::new(report, None)).collect(),
+            statements: reports
+                .iter()
+                .map(|report| StatementView::new(report, None, None))
+                .collect(),
             ..ErrorView::from(error).into()
         }
     }
@@ -139,7 +145,11 @@ impl From<&Report> for Status {
 impl StatementView {
     /// Text is escaped as for a terminal, because bidirectional overrides also work on a page. A
     /// refusal has no `query`.
-    pub fn new(report: &Report, query: Option<&Query>) -> Self {
+    pub fn new(
+        report: &Report,
+        query: Option<&Query>,
+        committed_table: Option<&ReportTable>,
+    ) -> Self {
         let excluded = report.excluded.iter().map(|owner| ExcludedOwner {
             kind: escape_for_terminal(&owner.kind),
             region: escape_for_terminal(&owner.region),
@@ -148,11 +158,13 @@ impl StatementView {
         let summary = report.list_summary_lines().into_iter();
         let sql_lines =
             report.sql.lines().map(|line| escape_for_terminal(&line.replace('\t', " ")));
+        let convert_table = |table: Option<&ReportTable>| Some(TableView::new(table?, query?));
         Self {
             digest: compute_statement_digest(&report.sql),
             sql: sql_lines.collect::<Vec<_>>().join("\n"),
             status: report.into(),
             checkpoint: report.checkpoint.clone(),
+            pin: report.pin.clone(),
             coverage: report.coverage,
             min_coverage: report.min_coverage,
             included_count: report.coverage.included.owner_count,
@@ -161,11 +173,8 @@ impl StatementView {
             summary: summary.map(|(label, text)| (label, escape_for_terminal(&text))).collect(),
             warnings: report.warnings.iter().map(|text| escape_for_terminal(text)).collect(),
             latency_ms: report.stats.latency_ms,
-            table: report
-                .table
-                .as_ref()
-                .zip(query)
-                .map(|(table, query)| TableView::new(table, query)),
+            table: convert_table(report.table.as_ref()),
+            committed_table: convert_table(committed_table),
         }
     }
 }

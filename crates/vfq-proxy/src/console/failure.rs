@@ -129,7 +129,9 @@ fn explain_refusal(reports: &[Report]) -> ErrorView {
     }
     let percentage = (get_fraction(least_covered) * 1e3).floor() / 10.0;
     if percentage > 0.0 {
-        advice += &format!("To accept a partial answer, set Minimum coverage to {percentage}%.");
+        advice += &format!(
+            "To accept a partial answer, set Minimum coverage to {percentage}% and run the query again."
+        );
     }
     ErrorView::new(ErrorKind::Refused, "Coverage is too low", &message).with_advice(advice)
 }
@@ -149,6 +151,7 @@ fn explain_exclusion(reason: &str) -> &'static str {
         "offline" | "stalled" | "timeout" | "unreachable" | "overloaded" | "bandwidth_limit" => {
             "did not reply: try again later."
         }
-        _ => "could not be included, for the reasons listed below.",
+        "uncertified" => "did not become Certified.",
+        _ => "could not be included: the table has the reasons.",
     }
 }

@@ -23,6 +23,8 @@ use hyper::service::service_fn;
 use hyper::{Method, Request};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::net::TcpStream;
+use vfq_plan::table::{Cell, CellType, ResultColumn};
+use vfq_report::{CLAIM_LABEL, ReportTable};
 
 use self::answers::{AnswerStore, RetainedAnswer};
 use self::assets::find_asset;
@@ -103,7 +105,7 @@ async fn serve_answer_part(
         ["csv", statement] => {
             let report = retained.build_report(parse_index(statement)?, min_cell_count)?;
             let table = report.table.ok_or_else(HttpError::not_found)?;
-            Ok(build_response("text/csv; charset=utf-8", table.format_csv()))
+            Ok(build_response("text/csv; charset=utf-8", format_csv_with_claims(table)))
         }
         ["chart", statement, column] => {
             let (statement_index, measure_index) = (parse_index(statement)?, parse_index(column)?);
@@ -117,6 +119,19 @@ async fn serve_answer_part(
         }
         _ => Err(HttpError::not_found()),
     }
+}
+
+/// Like the page's table, the CSV has a last column `assurance` if a row is its owner's own claim.
+fn format_csv_with_claims(mut table: ReportTable) -> String {
+    if !table.claimed_rows.is_empty() {
+        let (name, cell_type) = ("assurance".into(), CellType::Text);
+        table.columns.push(ResultColumn { name, cell_type, ..table.columns[0].clone() });
+        for (index, row) in table.rows.iter_mut().enumerate() {
+            let is_claimed = table.claimed_rows.binary_search(&index).is_ok();
+            row.push(Cell::text(if is_claimed { CLAIM_LABEL } else { "proved" }));
+        }
+    }
+    table.format_csv()
 }
 
 fn parse_min_cell_count(query: &str) -> Result<u64, HttpError> {

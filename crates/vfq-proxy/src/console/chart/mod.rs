@@ -116,7 +116,8 @@ pub(super) fn render_chart(
         notes.extend(describe_null_category(&data, &series_names, measure_index, &axis_name));
     }
     notes.extend(describe_statement(&report.sql));
-    let (status, size) = (Status::from(report).label, report.checkpoint.size);
+    let status = Status::from(report).label;
+    let size = report.pin.as_ref().map_or(report.checkpoint.size, |pin| pin.size);
     notes.push(format!("{status} · checkpoint {size} · {}", report.coverage));
     if report.coverage_scope == CoverageScope::Holders {
         notes.push(
