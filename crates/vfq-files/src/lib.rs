@@ -20,8 +20,9 @@ use toml::de::{DeTable, Deserializer};
 use vfq_core::encoding::{decode, encode};
 use vfq_core::keys::SecretKey;
 
+use self::ownership::inherit_directory_ownership;
+pub use self::ownership::inherit_ownership;
 pub use self::ownership::open_private_file;
-use self::ownership::{inherit_directory_ownership, inherit_ownership};
 
 const SECRET_KEY_PREFIX: &str = "vfq-secret-key-v1:";
 /// The value of the key `version` in a TOML file.

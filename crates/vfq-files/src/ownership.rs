@@ -34,7 +34,7 @@ pub(crate) fn inherit_directory_ownership(directory: &Path) -> io::Result<()> {
 }
 
 /// If this process runs as root, gives the new `file` to the owner of `directory`.
-pub(crate) fn inherit_ownership(file: &File, directory: &Path) -> io::Result<()> {
+pub fn inherit_ownership(file: &File, directory: &Path) -> io::Result<()> {
     if !geteuid().is_root() {
         return Ok(());
     }

@@ -9,7 +9,7 @@ use std::io::{self, BufReader, Read};
 use std::path::Path;
 use std::sync::Arc;
 
-use vfq_files::{FileError, create_private_directory, sync_directory};
+use vfq_files::{FileError, create_private_directory, inherit_ownership, sync_directory};
 
 use super::Archive;
 use super::block_id::{BLOCKS_PER_FILE, BlockId, RECORD_SIZE_BYTES};
@@ -59,6 +59,10 @@ pub(super) fn move_files(
 ) -> Result<(), FileError> {
     archive.store.load_cold_blocks().map_err(FileError::with_path(data_directory))?;
     create_private_directory(cold_directory)?;
+    // If root runs this, the node's user must still read the directory and its files.
+    let result =
+        File::open(cold_directory).and_then(|file| inherit_ownership(&file, data_directory));
+    result.map_err(FileError::with_path(cold_directory))?;
     let missing_blocks = archive.get_missing_blocks();
     let (mut files, mut cold_blocks) = (Vec::new(), BlockSet::default());
     for stream in archive.head.list_streams() {
@@ -130,6 +134,7 @@ fn hash_blocks(path: &Path, first: BlockId) -> Result<blake3::Hash, FileError> {
 fn copy_durably(source: &Path, target: &Path) -> io::Result<()> {
     let directory = target.parent().expect("the target is a file in a directory");
     let mut copy = tempfile::NamedTempFile::new_in(directory)?;
+    inherit_ownership(copy.as_file(), directory)?;
     io::copy(&mut File::open(source)?, copy.as_file_mut())?;
     copy.as_file().sync_all()?;
     Ok(copy.persist(target).map(drop)?)

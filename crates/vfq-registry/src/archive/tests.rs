@@ -105,6 +105,22 @@ fn links_no_cold_file_of_another_history() {
 }
 
 #[test]
+fn cold_files_belong_to_the_owner_of_the_data() {
+    use std::os::unix::fs::{MetadataExt, chown};
+    let root = tempfile::tempdir().unwrap();
+    let [data, cold] = ["data", "cold"].map(|name| root.path().join(name));
+    let (archive, _) = build_archive(Directory::new(data.clone()), ENTRY_COUNT);
+    let get_user_id = |path: &std::path::Path| path.metadata().unwrap().uid();
+    if get_user_id(&data) == 0 {
+        chown(&data, Some(4711), None).unwrap();
+    }
+    let mut user_ids = Vec::new();
+    move_files(&archive, &data, &cold, 0, |path| user_ids.push(get_user_id(path))).unwrap();
+    user_ids.dedup();
+    assert_eq!((user_ids, get_user_id(&cold)), (vec![get_user_id(&data)], get_user_id(&data)));
+}
+
+#[test]
 fn links_no_tiles_or_offsets_of_another_history() {
     for stream in [Stream::Offsets, Stream::Hashes(0)] {
         let root = tempfile::tempdir().unwrap();
