@@ -60,4 +60,4 @@ The effect of pinned load on current queries' latency was not measured.
 
 - A fraud proof at a pin names the owner's pinned key, so none is admitted after a key rotation. The query still fails and names the
   owner, and the owner cannot certify the result.
-- `vfq steward recover` does not restore a pin, or a `DropPin`, whose entry every copy of the log has lost.
+- `vfq steward recover` [keeps a pin and its drops](bugs/recovery-loses-pin.md) unless the steward's or the owner's disk is lost too.

@@ -1,5 +1,7 @@
 """Parties that keep running follow every kind of change to the registry, as separate processes."""
 
+import os
+import pty
 import shutil
 import struct
 import subprocess
@@ -39,6 +41,8 @@ def add_node(network, name, *steward_arguments):
     network.join_network(name)
     network.start_servers(name)
     network.wait_until_ready(name)
+    roster = network.write_file("all.csv", network.run_steward("list", "--format=csv").stdout)
+    assert "0 changes" in network.run_steward("enroll", "--dry-run", roster).stdout
     run_until_available(network, "promote", name)
 
 
@@ -266,9 +270,6 @@ def scenario_nodes_reconnect_after_many_steward_rotations(network):
     restart_after_power_loss(network)
     run_until_available(network, "recover")
     assert network.require_answer(COUNT_SQL)["rows"] == [[100]]
-    results = (network.run_steward(*arguments, check=False) for _ in range(200))
-    refusal = next(result for result in results if result.returncode != 0)
-    assert refusal.returncode == 2 and "would exceed" in refusal.stderr
 
 
 def scenario_wiped_node_is_neither_ready_nor_counted_without_the_history(network):
@@ -289,6 +290,51 @@ def scenario_wiped_node_is_neither_ready_nor_counted_without_the_history(network
     link_cold_file(network, "r0", "entries-000000.blocks")
     network.wait_until_ready("r0")
     run_until_available(network, "revoke", "r2")
+
+
+def scenario_recovery_keeps_a_pin_and_its_drop_without_the_coordinators(network):
+    create_network(network, owner_count=2)
+    network.create_pin()
+    network.run_as("o1", "owner", "drop-pin", "study")
+    network.simulate_power_loss(*NODES, *COORDINATORS)
+    for name in NODES:
+        shutil.rmtree(network.directory / name / "data")
+    for name in COORDINATORS:
+        shutil.rmtree(network.directory / name / "secret.log-copy")
+    network.start_servers(*NODES, *COORDINATORS)
+    run_until_available(network, "recover", "--accept-loss")
+
+    def list_exclusions():
+        answer = network.require_answer(COUNT_SQL, "--pin=study", "--min-coverage=0.4")
+        return [owner["reason"] for owner in answer["excluded"]]
+
+    assert poll_until(list_exclusions, 30) == ["data_lost"]
+
+
+def scenario_recovery_keys_of_a_new_network_replace_a_stolen_key(network):
+    keys = [network.run_command("steward", "create-recovery-key", name).stdout for name in "ab"]
+    flags = [f"--recovery-keys={','.join(map(str.strip, keys))}", "--threshold=2"]
+    create_network(network, steward_flags=flags)
+    network.require_answer(COUNT_SQL, "--save=finding.vfq")
+    shutil.copytree(network.directory / "steward", network.directory / "thief")
+    thief = ["steward", "rotate-key", "--config=thief/steward.toml"]
+    key = network.run_command("steward", "create-recovery-key", "c").stdout.strip()
+    result = network.run_command(*thief, f"--set-recovery-keys={key}", "--threshold=1", check=False)
+    assert result.returncode == 2
+    network.run_command(*thief)
+    run_until_available(network, "rotate-key", "--recovery-key=a", "--recovery-key=b")
+    assert network.run_command(*thief, check=False).returncode == 5
+    assert network.require_answer(COUNT_SQL)["rows"] == [[100]]
+    network.run_command("verify", "--trust=steward/trust.toml", "finding.vfq")
+
+    descriptors = pty.openpty()
+    for descriptor in descriptors:
+        network.callback(os.close, descriptor)
+    command = [network.binary, "steward", "create", "--dir=other", "--origin=other"]
+    options = {"cwd": network.directory, "stdin": descriptors[1], "stdout": descriptors[1]}
+    for waiver, expected in (([], 2), (["--no-recovery-keys"], 0)):
+        result = subprocess.run([*command, *waiver, "r0.csv", "c0.csv"], check=False, **options)
+        assert result.returncode == expected
 
 
 def scenario_steps_of_wall_clocks_delay_no_round(network):

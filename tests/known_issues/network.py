@@ -150,6 +150,7 @@ class Network(ExitStack):
         owner_count=1,
         analysts=("alice",),
         period_seconds=600,
+        steward_flags=(),
     ):
         """Creates the network, and waits until every server is ready. Owner oN has owner_id N."""
         counts = {
@@ -167,7 +168,7 @@ class Network(ExitStack):
         rosters += [self.initialize_party("analyst", name) for name in analysts]
         self.write_file("limits.toml", f"period_ms = {1000 * period_seconds}\n")
         flags = ["--dir=steward", "--origin=vfq.example.org/test", "--limits=limits.toml"]
-        output = self.run_command("steward", "create", *flags, *rosters).stdout
+        output = self.run_command("steward", "create", *flags, *steward_flags, *rosters).stdout
         self.network_id = re.search(r"Network ID\s+(\w+)", output)[1]
         (self.directory / "marks").mkdir()
         for name in [*servers, *analysts]:

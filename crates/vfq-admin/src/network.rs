@@ -152,6 +152,26 @@ impl Network {
         })
     }
 
+    /// Rotates a new network from `genesis_key` to `next_key`, with `recovery_keys` and their
+    /// `threshold`. The nodes log that key set by themselves.
+    pub(crate) fn add_first_anchor(
+        &mut self,
+        genesis_key: SecretKey,
+        next_key: &SecretKey,
+        (recovery_keys, threshold): (Vec<PublicKey>, u8),
+    ) -> Result<(), AdminError> {
+        let key = next_key.public_key();
+        let anchor = Rotation { anchor_count: 0, first_index: 0, key, recovery_keys, threshold };
+        check_rotation(&anchor)?;
+        let mut next = RegistryKeySet { sequence: 1, ..self.key_set.body.clone() };
+        next.steward.push_rotation(anchor, self.id(), &[genesis_key]);
+        self.key_set = Signed::sign(next, self.id(), next_key);
+        let write = Write::InstallKeySet(self.key_set.clone());
+        let result =
+            Replica::from_genesis(&self.genesis).and_then(|mut state| state.apply_write(&write));
+        result.map(drop).map_err(|error| AdminError::Rejected(error.into()))
+    }
+
     /// Reads `path` and checks its signature. The caller must still check [`Self::id`].
     pub fn read(path: &Path) -> Result<Self, FileError> {
         Ok(Self::read_with_content(path)?.0)
@@ -309,6 +329,11 @@ impl Network {
     fn get_logged_sequence(&self) -> u32 {
         self.key_set_end_indexes.len() as u32
     }
+}
+
+pub(crate) fn check_rotation(rotation: &Rotation) -> Result<(), AdminError> {
+    let is_valid = rotation.is_valid() && rotation.list_keys().all(PublicKey::has_prime_order);
+    is_valid.then_some(()).ok_or(AdminError::InvalidRecoveryKeys)
 }
 
 /// Returns `time` in the unit of a revision.

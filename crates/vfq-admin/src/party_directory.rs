@@ -64,10 +64,13 @@ impl PartyDirectory<'_> {
     }
 
     /// Makes this the directory of the steward of a new network. See [`Network::create`].
+    ///
+    /// With `recovery_keys` and their threshold, the key in the genesis signs them and is never stored.
     pub fn create_network(
         self,
         origin: &str,
         rows: &[RosterRow],
+        recovery_keys: Option<(Vec<PublicKey>, u8)>,
         configure: impl FnOnce(&mut Genesis),
     ) -> Result<Network, AdminError> {
         let network_file = self.0.join(NETWORK_FILE);
@@ -75,7 +78,11 @@ impl PartyDirectory<'_> {
             return Err(AdminError::AlreadyExists(network_file));
         }
         let key = self.read_or_generate_key(KEY_FILE)?;
-        let network = Network::create(origin, &key, rows, configure)?;
+        let genesis_key = if recovery_keys.is_some() { generate_secret_key() } else { key.clone() };
+        let mut network = Network::create(origin, &genesis_key, rows, configure)?;
+        if let Some(recovery_keys) = recovery_keys {
+            network.add_first_anchor(genesis_key, &key, recovery_keys)?;
+        }
         write_toml(&self.0.join(TRUST_FILE), &network.build_trust())?;
         write_toml(&self.0.join(STEWARD_CONFIG_FILE), &network.build_client_config())?;
         network.write(&self.0.join(JOINED_FILE), &key)?;

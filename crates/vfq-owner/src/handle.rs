@@ -20,7 +20,7 @@ use crate::coordinators::{follow_coordinators, sleep_before_retry};
 use crate::erasure::erase_when_due;
 use crate::error::OwnerError;
 use crate::load::{commit_changes, fetch_current_version, wait_until_published};
-use crate::pins::{drop_pin, serve_pins};
+use crate::pins::{drop_pin, repeat_lost_drops, serve_pins};
 use crate::publisher::Publisher;
 use crate::query_log::{retry_failed_writes, sync_query_log};
 use crate::rounds::preload_pair_keys;
@@ -62,6 +62,7 @@ pub async fn start_owner(
     context.spawn_task(retry_failed_writes(context.clone()));
     context.spawn_task(scrub_periodically(context.clone()));
     context.spawn_task(serve_pins(context.clone()));
+    context.spawn_task(repeat_lost_drops(context.clone()));
     context.spawn_task(erase_when_due(context.clone()));
     context.spawn_task(certify_periods(context.clone()));
     Ok(OwnerHandle { _stop_on_drop: Arc::new(context.cancellation.clone().drop_guard()), context })

@@ -160,7 +160,7 @@ impl Header {
     fn is_revoked(&self, record: &StringRecord) -> Result<bool, Problem> {
         let status = self.status_index.and_then(|index| record.get(index)).unwrap_or_default();
         match &*normalize_word(status) {
-            "" | "enrolled" | "active" => Ok(false),
+            "" | "enrolled" | "active" | "learner" => Ok(false),
             "revoked" => Ok(true),
             _ => Err(Problem::UnknownStatus(status.to_owned())),
         }

@@ -6,12 +6,17 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use futures::future::{join_all, select_ok};
-use tokio::time::{Instant, sleep};
+use futures::StreamExt;
+use futures::future::{join_all, ready, select_ok};
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep, timeout};
+use vfq_core::checkpoint::SignedCheckpoint;
 use vfq_core::keys::{PublicKey, SecretKey};
+use vfq_core::merkle::{LogHasher, verify_consistency};
 use vfq_files::{FileError, FileFormat, resolve_path};
 use vfq_net::hedge::wait_for_state_timeout;
 use vfq_net::{Endpoint, Link, LinkOptions};
+use vfq_protocol::{Request, Response};
 use vfq_registry::log_copy::{
     CopyRequest, CopyResponse, SignedSnapshot, UncopiedBlocks, call_server,
 };
@@ -30,6 +35,8 @@ const PREVIOUS_COPY_FORMAT: FileFormat = FileFormat { version: 1, ..COPY_FORMAT 
 
 /// The time that a coordinator has to answer, without the time in which its copy is arriving.
 const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(5);
+/// The time after which the next coordinator is asked too, if one copy suffices.
+const HEDGE_DELAY: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The result of asking every holder of a copy.
@@ -80,6 +87,58 @@ impl Steward {
             self.wait_for_coordinator_copy(&snapshot.sealed.state, error.into()).await?;
         }
         Ok(snapshot.sealed.state)
+    }
+
+    /// Stores a coordinator's copy that reaches `checkpoint`, after a write through one of them. The
+    /// lock is released meanwhile, so that no coordinator can delay a revocation.
+    pub async fn store_coordinator_copy(
+        self,
+        checkpoint: &SignedCheckpoint,
+    ) -> Result<(), AdminError> {
+        let read_own_end = || self.read_own_copy().map(|copy| copy.get_checkpoint().clone());
+        let (own_end, position) =
+            (read_own_end(), (checkpoint.epoch_number(), checkpoint.body.size));
+        self._lock.unlock().map_err(FileError::with_path(&self.config_file))?;
+        let request_from = async |(rank, coordinator): (u32, &Endpoint)| {
+            sleep(HEDGE_DELAY * rank).await;
+            let (copy, _) = self.request_copy(coordinator).await?;
+            let is_usable = get_position(&copy) >= position
+                && self.is_continued_by(own_end.as_ref(), &copy, coordinator).await;
+            is_usable.then_some(copy)
+        };
+        let coordinators = self.network.membership.list_coordinators();
+        let requests = FuturesUnordered::from_iter((0..).zip(&coordinators).map(request_from));
+        let Some(copy) = requests.filter_map(ready).next().await else {
+            let reason = "no coordinator has sent a copy that continues the steward's";
+            return Err(AdminError::Unavailable(reason.into()));
+        };
+        self._lock.lock().map_err(FileError::with_path(&self.config_file))?;
+        // A command that has run meanwhile has stored the write too.
+        if read_own_end() == own_end {
+            COPY_FORMAT.write(&self.get_copy_file(), &(copy, UncopiedBlocks::default()))?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether `coordinator` proves that its `copy` has `own_end`, unless it is of a later
+    /// epoch. The steward's copy may be the only evidence of a fork.
+    async fn is_continued_by(
+        &self,
+        own_end: Option<&SignedCheckpoint>,
+        copy: &SignedSnapshot,
+        coordinator: &Endpoint,
+    ) -> bool {
+        let end = copy.get_checkpoint();
+        let Some(own_end) = own_end.filter(|own| own.epoch_number() >= end.epoch_number()) else {
+            return true;
+        };
+        let link = Link::new(coordinator.clone(), self.key.clone(), LinkOptions::default());
+        let (own, end) = (&own_end.body, &end.body);
+        let request = Request::ProveConsistency { old_size: own.size, new_size: end.size };
+        let response = timeout(COORDINATOR_TIMEOUT, link.call(request)).await;
+        let Ok(Ok(Response::Consistency(prefix))) = response else { return false };
+        verify_consistency::<LogHasher>(own.size, &own.root, end.size, &end.root, &prefix.proof)
+            .is_ok()
     }
 
     /// Waits until a coordinator's copy has `state`, which the steward's files lack because of `error`.

@@ -23,6 +23,7 @@ use vfq_files::{
 
 use super::{Steward, lock_file, read_key_paths};
 use crate::configuration::{KEY_FILE, TRUST_FILE, set_key_file};
+use crate::network::check_rotation;
 use crate::party_directory::ignore_missing_file;
 use crate::registry_session::RegistrySession;
 use crate::{AdminError, NETWORK_FILE, Network};
@@ -251,9 +252,7 @@ impl Steward {
         // Every attempt signs the same anchor, because two different ones would fork the chain.
         let (first_index, key) = (self.stored_network.checkpoint_size, self.key.public_key());
         let rotation = Rotation { anchor_count, first_index, key, recovery_keys, threshold };
-        if !rotation.is_valid() || !rotation.list_keys().all(PublicKey::has_prime_order) {
-            return Err(AdminError::InvalidRecoveryKeys);
-        }
+        check_rotation(&rotation)?;
         next.steward.push_rotation(rotation, self.network.id(), signers);
         if next.steward.verify(self.network.id(), &self.network.genesis.body.steward_key).is_err() {
             return Err(AdminError::TooManyRotations);
@@ -277,5 +276,47 @@ pub(super) fn get_next_key_file(key_file: &Path) -> PathBuf {
     match stem.extension().and_then(|number| number.to_str()?.parse::<u16>().ok()) {
         Some(number) => stem.with_extension(format!("{}.key", u32::from(number) + 1)),
         None => stem.with_added_extension("2.key"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{PartyDirectory, PartyRole};
+
+    #[test]
+    fn refuses_a_rotation_that_makes_the_chain_too_long() {
+        let directory = tempfile::tempdir().unwrap();
+        let roles = [
+            PartyRole::new_registry("r0:7000", None).unwrap(),
+            PartyRole::Coordinator { address: "c0:7100".into() },
+        ];
+        let rows = roles.map(|role| {
+            let path = directory.path().join(role.name());
+            PartyDirectory(&path).initialize_party(role.name().into(), role).unwrap().into()
+        });
+        let signers = Vec::from_iter((0..15).map(|_| generate_secret_key()));
+        let recovery_keys = Vec::from_iter(signers.iter().map(SecretKey::public_key));
+        let keys = Some((recovery_keys.clone(), 15));
+        PartyDirectory(directory.path()).create_network("origin", &rows, keys, |_| {}).unwrap();
+        let mut steward = Steward::open(&directory.path().join("steward.toml")).unwrap();
+        let (id, options) =
+            (steward.network.id(), RotationOptions { signers, ..Default::default() });
+        for (anchor_count, is_allowed) in [(170, true), (180, false)] {
+            let chain = &mut steward.network.key_set.body.steward;
+            for anchor_count in chain.count_anchors()..anchor_count {
+                let (key, recovery_keys) =
+                    (generate_secret_key().public_key(), recovery_keys.clone());
+                let anchor =
+                    Rotation { anchor_count, first_index: 0, key, recovery_keys, threshold: 15 };
+                chain.push_rotation(anchor, id, &options.signers);
+            }
+            match steward.sign_rotation(&options, &options.signers, false) {
+                Ok(_) => assert!(is_allowed),
+                Err(error) => {
+                    assert!(!is_allowed && matches!(error, AdminError::RotationChainFull(_)))
+                }
+            }
+        }
     }
 }

@@ -1,9 +1,10 @@
 //! The owner's versions at pins.
 //!
 //! The registry holds each pinned root, and [erasure](crate::erasure) spares the rows that it needs.
-//! So the owner stores nothing for a pin, and need not be online when it is created. The index and
+//! So the owner stores nothing to keep a pin, and need not be online when it is created. The index and
 //! the segments of a pinned version are caches, which [`loading`] builds on demand.
 
+mod drops;
 mod loading;
 mod roots;
 
@@ -18,8 +19,9 @@ use vfq_core::hash::Hash;
 use vfq_core::ids::PinId;
 use vfq_protocol::proofs::MissingReason;
 
+pub use self::drops::{drop_pin, repeat_lost_drops};
 pub use self::loading::serve_pins;
-pub use self::roots::{PinnedRoot, PinnedRoots, drop_pin};
+pub use self::roots::{PinnedRoot, PinnedRoots};
 use crate::segments::PinnedSegments;
 use crate::status::PinStatus;
 use crate::version::{ServedVersions, Version};

@@ -1,4 +1,4 @@
-//! Fetches the owner's root at each pin, and logs `DropPin`.
+//! Fetches the owner's root at each pin.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use tokio::sync::Mutex;
 use tokio::time::timeout;
-use vfq_core::entry::{Action, Write};
 use vfq_core::hash::Hash;
 use vfq_core::ids::PinId;
 use vfq_core::keys::Signable;
@@ -19,8 +18,6 @@ use vfq_protocol::{Request, Response};
 use vfq_verify::verify_pinned_record;
 
 use crate::context::Context;
-use crate::coordinators::sleep_before_retry;
-use crate::error::OwnerError;
 use crate::version::{ServedVersions, Version};
 
 /// The time in which one coordinator must return a pinned record, with the catalog of that time.
@@ -80,26 +77,6 @@ impl PinnedRoots {
             roots.extend(root.map(|root| (id, root)));
         }
         Some(roots)
-    }
-}
-
-/// Returns once the log shows that the owner has dropped the pin `name`.
-pub async fn drop_pin(context: &Context, name: &str) -> Result<(), OwnerError> {
-    loop {
-        let state = context.coordinators.sync_fresh_state().await;
-        let Some((id, pin)) = state.catalog().find_pin(name).filter(|(_, pin)| !pin.is_removed)
-        else {
-            return Err(OwnerError::InvalidInput(format!("there is no active pin {name:?}")));
-        };
-        if pin.dropped_owners.contains(&state.record().id()) {
-            return Ok(());
-        }
-        let write =
-            Write::sign_request(Action::DropPin(id), state.catalog(), &context.identity.key);
-        if let Err(error) = context.coordinators.submit_write(&write).await {
-            context.report_error(format_args!("cannot drop pin {name}: {error}"));
-            sleep_before_retry().await;
-        }
     }
 }
 

@@ -35,6 +35,7 @@ pub fn fetch_state(config_file: &Path) -> CommandResult<VerifiedState> {
 /// A session for a change that only the steward may make.
 pub struct StewardSession {
     pub session: Session,
+    config_file: PathBuf,
 }
 
 impl StewardSession {
@@ -46,11 +47,20 @@ impl StewardSession {
         {
             print_diagnostic(format!("note: the configuration may be outdated: {error}"));
         }
-        Ok(Self { session: open_session(config_file, None).await? })
+        Ok(Self {
+            session: open_session(config_file, None).await?,
+            config_file: config_file.to_owned(),
+        })
     }
 
-    /// Logs `action`.
+    /// Logs `action`, and then stores a copy of the state, which outlasts the loss of every server.
     pub async fn submit_action(&self, action: Action) -> Result<VerifiedReceipt, QueryError> {
-        self.session.submit_action(action).await
+        let receipt = self.session.submit_action(action).await?;
+        if let Ok(steward) = Steward::open(&self.config_file)
+            && let Err(error) = steward.store_coordinator_copy(receipt.checkpoint().signed()).await
+        {
+            print_diagnostic(format!("note: only the servers hold this change: {error}"));
+        }
+        Ok(receipt)
     }
 }

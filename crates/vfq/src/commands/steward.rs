@@ -1,6 +1,6 @@
 //! `vfq steward`: creates a network, and manages its members and their keys.
 
-use std::io::{self, Write, stdout};
+use std::io::{self, IsTerminal, Write, stdin, stdout};
 use std::path::{Path, PathBuf};
 
 use serde_json::{Value, json};
@@ -151,6 +151,15 @@ pub struct CreateArguments {
     /// A TOML file with quotas that replace the defaults. They cannot change later
     #[arg(long, value_name = "FILE")]
     limits: Option<PathBuf>,
+    /// The public keys that can replace a lost or stolen key, from `vfq steward create-recovery-key`
+    #[arg(long, value_name = "KEY,...", value_delimiter = ',', requires = "threshold")]
+    recovery_keys: Vec<PublicKey>,
+    /// How many of --recovery-keys must sign
+    #[arg(long, value_name = "COUNT", requires = "recovery_keys")]
+    threshold: Option<u8>,
+    /// Accept that a lost key ends the network, and that a thief of the key can keep the network
+    #[arg(long, conflicts_with = "recovery_keys")]
+    no_recovery_keys: bool,
     #[command(flatten)]
     rosters: RosterArguments,
 }
@@ -277,11 +286,29 @@ impl StewardCommand {
 
 impl CreateArguments {
     fn create_network(self) -> CommandResult {
+        let recovery_keys = self.threshold.map(|threshold| (self.recovery_keys, threshold));
+        if recovery_keys.is_none() && !self.no_recovery_keys {
+            // Scripts for earlier releases add the keys with `rotate-key`.
+            if stdin().is_terminal() && stdout().is_terminal() {
+                return Err(Failure::usage(anyhow::anyhow!(
+                    "only recovery keys can replace a lost or stolen key; pass --recovery-keys and \
+                     --threshold, or --no-recovery-keys"
+                )));
+            }
+            print_notice(
+                "nothing can replace a lost or stolen key until you run `vfq steward rotate-key \
+                 --set-recovery-keys`",
+            );
+        }
         let rows = self.rosters.read_rows()?;
         let limits = self.limits.as_deref().map(read_toml).transpose().map_err(Failure::usage)?;
         let configure = |genesis: &mut Genesis| genesis.limits = limits.unwrap_or_default();
-        let network =
-            PartyDirectory(&self.directory).create_network(&self.origin, &rows, configure)?;
+        let network = PartyDirectory(&self.directory).create_network(
+            &self.origin,
+            &rows,
+            recovery_keys,
+            configure,
+        )?;
         print_membership(&network, Format::Table)?;
         Ok(print_network(&self.directory.join(NETWORK_FILE), network.id())?)
     }

@@ -46,6 +46,7 @@ impl Deployment {
         let result = PartyDirectory(&deployment.get_path("steward")).create_network(
             "vfq.test/log",
             &rows,
+            None,
             |genesis| genesis.format_version = format_version,
         );
         result.unwrap();

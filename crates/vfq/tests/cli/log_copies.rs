@@ -132,6 +132,9 @@ fn refuses_a_longer_fork_that_lacks_the_copy_of_the_steward() {
     COORDINATORS.iter().for_each(|name| deployment.start_server(name));
     wait_until("the fork outgrows the steward's copy", || read_size() > Some(lost_size));
     list_values(&deployment, "owners", "status");
+    // A write through a coordinator must not replace the evidence.
+    let output = deployment.run_until_available(&format!("pin create {STEWARD} study"));
+    assert!(output.stderr.contains("only the servers hold"), "{}", output.stderr);
     let output = deployment.run_until_available(&format!("steward recover {STEWARD}"));
     output.assert_failure(4, "is of a fork that lacks the steward's checkpoint");
 

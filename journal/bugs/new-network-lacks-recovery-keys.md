@@ -1,0 +1,12 @@
+# A new network had no recovery keys until a separate step
+
+- **Found by:** A model's review of the trust model
+- **Symptom:** Until that step, a thief of the steward's key could add its own recovery keys and keep the network. The key in the
+  genesis, which was on disk, could do so for a new party even later.
+- **Cause:** `steward create` could not set them.
+- **Fix:** It takes `--recovery-keys`. A key that is never stored signs the genesis and the first anchor, which the nodes log at
+  their start. In a terminal, the command needs them or `--no-recovery-keys`. A script without either gets a note, because the
+  released manual adds them afterwards. A recovery key that the command generates was rejected: it would lie beside the key that
+  it protects.
+- **Tests:** `scenario_recovery_keys_of_a_new_network_replace_a_stolen_key`
+- **Cost:** None. A later key that is stolen can still forge a network for a party that has not seen its replacement.
