@@ -138,6 +138,9 @@ impl History {
                     is_valid = false;
                 }
                 entry_digest = declared.entry_digest;
+            } else if let LoadKind::Legacy { .. } = load.header.kind {
+                // The loads before it repeat those of its release, whose rows count as having no key.
+                chain.loads.retain(|&other| self.get_load(other).get_declaration().is_none());
             }
             chain.digest =
                 extend_chain_digest(chain.digest, load.header.id, entry_digest, is_valid);

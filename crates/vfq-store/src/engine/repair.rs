@@ -4,6 +4,7 @@ use super::StoreHost;
 use super::bitmap::Bitmap;
 use super::history::{History, extend_chain_digest};
 use super::input::Input;
+use super::legacy_rules::has_legacy_rules;
 use super::rules::check_key_columns;
 use super::scan::{SelectableRows, index_hashes, join_values};
 use super::source_state::SourceState;
@@ -80,7 +81,7 @@ pub fn repeat_legacy_load(
         Some(load) if load.header.id == id && is_legacy(load) => {
             (load.get_stored_header(), Some(load.get_rows().count() as u64))
         }
-        None if is_missing_load_legacy(history, input, id)? => {
+        None if is_missing_load_legacy(host, history, input, id)? => {
             let input_count = input.digest.row_count;
             let kind = LoadKind::Legacy { input_count, has_current_spelling: true };
             let source = Source::Named(declaration.source.clone());
@@ -112,15 +113,22 @@ fn is_legacy(load: &LoadEntry) -> bool {
 }
 
 /// Returns whether the other loads show that an earlier release has stored `input` as the first
-/// missing load. Its loads precede all declared ones.
+/// missing load. Its loads precede all declared ones, except for their own repetitions that
+/// nothing had shown to be such.
 fn is_missing_load_legacy(
+    host: &impl StoreHost,
     history: &History,
     input: &Input,
     id: LoadId,
 ) -> Result<bool, StoreError> {
     let (loads, source) = (&history.stored.loads, Some(input.declaration.source.as_str()));
     let (chain, later_loads) = loads.split_at(loads.get_chain().len());
-    if chain.iter().any(|load| load.get_declaration().is_some() || !load.has_input()) {
+    let may_be_legacy = |load: &LoadEntry| {
+        let is_repetition =
+            |load: &DeclaredLoad| load.mode == LoadMode::Append && has_legacy_rules(host, history);
+        load.has_input() && load.get_declaration().is_none_or(is_repetition)
+    };
+    if !chain.iter().all(|load| may_be_legacy(load)) {
         return Ok(false);
     }
     let source_loads = history.list_source_loads(source);
@@ -132,7 +140,7 @@ fn is_missing_load_legacy(
         }
         _ => is_legacy(load),
     };
-    // This release would have refused a key for rows that have none.
+    // This release would have refused another key than that of the stored rows.
     let source = SourceState::read(history, &input.declaration.source, source_loads)?;
     Ok(check_key_columns(&source, &input.declaration).is_err()
         || later_loads.iter().any(|load| refers_to_input(load))

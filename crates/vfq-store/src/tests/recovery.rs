@@ -297,6 +297,34 @@ fn keyed_append_with_a_range_is_not_taken_for_a_load_of_an_earlier_release() {
     assert_eq!(site.store_batch(&deletion, &build_keyed(&rows[..1], 0)).retracted_count, 1);
 }
 
+/// Release 0.1.0 had one source, so its jobs could have different keys.
+#[test]
+fn appends_of_an_earlier_release_with_different_keys_are_repeated_in_an_empty_directory() {
+    let parts = [0..5, 5..10, 10..15].map(|numbers| build_rows(numbers, 40));
+    let build_load = |index: usize, has_key| {
+        let rows = &parts[index];
+        let batch = if has_key { build_keyed(rows, 0) } else { build_keyless(rows) };
+        (declare(Append, has_key, 1), batch)
+    };
+    for has_keys in [[true, false, true], [false, true, false]] {
+        let mut site = Site::new();
+        for (declaration, batch) in [0, 1, 2].map(|index| build_load(index, false)) {
+            site.store_batch(&declaration, &batch);
+        }
+        let expected_rows = site.list_rows();
+        site.legacy_change_count = site.logged.position.count_changes();
+        site.restore_file(&[]).unwrap();
+        for (declaration, batch) in [0, 1, 2].map(|index| build_load(index, has_keys[index])) {
+            assert!(matches!(site.load(&declaration, &batch), Ok(LoadOutcome::Stored(..))));
+        }
+        site.publish();
+        assert_eq!(site.list_rows(), expected_rows);
+        // As before the loss, no row has a key, so this would store a record again.
+        let result = site.load(&declare(Upsert, true, 2), &build_keyed(&parts[1], 0));
+        assert!(matches!(result, Err(StoreError::Refused(Refusal::OtherKey { .. }))), "{result:?}");
+    }
+}
+
 #[test]
 fn confirmed_load_that_the_log_has_lost_is_not_given_up_without_a_reset() {
     let (mut site, rows) = (Site::new(), build_rows(0..6, 40));
