@@ -18,7 +18,7 @@ use crate::error::OwnerError;
 use crate::workers::Queue;
 
 const RELOAD_HINT: &str = "so remove the data directory, have the steward reset this owner, and \
-    announce and load everything again";
+    announce and load everything again, including each deletion and opt-out";
 
 /// The announced attributes that the newest root does not commit to.
 pub struct PendingAttributes {

@@ -13,7 +13,7 @@ use vfq_replica::testing::{TestRegistry, derive_key};
 use crate::coordinator::WriteHandling;
 use crate::erasure::{DAY, publish_row};
 use crate::harness::*;
-use crate::restore::{announce_integer, define_integer, restore_rows};
+use crate::restore::{add_column, announce_integer, define_integer, restore_rows};
 use crate::retractions::Model;
 
 /// Stops `owner`, and replaces the registry with its `earlier` state.
@@ -120,4 +120,22 @@ async fn owner_asks_for_a_reset_if_the_logged_root_holds_an_erased_row() {
         wait_until(|| owner.get_status().is_ready).await;
         network.assert_live_rows(&model).await;
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the owner cannot publish")]
+async fn known_issue_owner_publishes_an_attribute_whose_identifier_was_taken() {
+    let network = Network::start();
+    let owner = network.start_loaded_owner(&[]).await;
+    let earlier = network.coordinators.read_registry(Clone::clone);
+    let id = announce_integer(&owner, "weight").await;
+    load_batch(&owner, &add_column(generate_batch(100), id)).await.unwrap();
+    lose_writes(&network, owner, earlier).await;
+    assert_eq!(network.log_announcement("height"), id);
+
+    let owner = network.start_owner().await;
+    let has_rows = || network.get_record().row_count() == 100;
+    let get_error = || owner.get_status().publication_error.unwrap_or_default();
+    wait_until(|| has_rows() || get_error().contains("has been taken")).await;
+    assert!(has_rows(), "known issue: the owner cannot publish");
 }
