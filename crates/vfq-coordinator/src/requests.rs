@@ -234,7 +234,8 @@ impl PeerHandler {
                 self.require_recent_checkpoint().await?;
                 let alter = |response| backend.apply_fault_hook(response);
                 let state = &backend.mirror.wait_for_size(0).await.state;
-                let roots = RootSource::new(state, &backend.registry);
+                let roots =
+                    RootSource::new(state, &backend.mirror.earlier_states, &backend.registry);
                 let redial_check = backend.owners.create_redial_check();
                 backend
                     .row_proofs

@@ -1,6 +1,7 @@
 //! The coordinator's copy of the registry: the latest sealed state and the recent part of the log.
 
 mod copier;
+mod earlier_states;
 mod follower;
 
 use std::ops::Range;
@@ -22,6 +23,7 @@ use crate::lanes::RoundEntry;
 use crate::limits::{FOLLOW_TIMEOUT, LOG_WINDOW_LEAVES, MIN_OUTAGE_TIME, REDIAL_TIME};
 
 pub use copier::Copier;
+pub use earlier_states::EarlierStates;
 pub use follower::{follow_key_set, follow_registry};
 
 /// The number of checkpoints by which a subscriber may fall behind without missing one.
@@ -46,6 +48,7 @@ pub struct Mirror {
     /// The end of the copy on disk at the start. The first checkpoint of its epoch must extend it.
     copied_checkpoint: OnceLock<Option<VerifiedCheckpoint>>,
     log_updates: broadcast::Sender<LogUpdate>,
+    pub earlier_states: Mutex<EarlierStates>,
 }
 
 /// A new checkpoint, with the last leaves before it. There are none after a snapshot.
@@ -102,6 +105,7 @@ impl Mirror {
             round_events,
             copied_checkpoint: OnceLock::new(),
             log_updates: broadcast::Sender::new(LOG_UPDATE_CAPACITY),
+            earlier_states: Mutex::default(),
         };
         (Arc::new(mirror), receiver)
     }
@@ -249,6 +253,7 @@ impl Mirror {
         };
         *feed_times = FeedTimes { updated_at: now, last_outage };
         drop(feed_times);
+        self.earlier_states.lock().record_state(now, &sealed.state, is_new_epoch);
         self.first_update_time.get_or_init(|| now);
         self.latest.send_replace(Some(sealed.clone()));
         // Sending fails if the coordinator keeps no copy.
