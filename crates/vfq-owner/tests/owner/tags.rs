@@ -1,10 +1,11 @@
 //! What the tags of a reply cover, whatever a coordinator sends.
 
-use vfq_core::base_schema::{AGE, SEX};
+use vfq_core::base_schema::{AGE, DAYS_SUPPLY, DISPENSE_AMOUNT, SEX};
 use vfq_core::encoding::encode;
 use vfq_core::hash::Hash;
 use vfq_core::ids::MemberId;
 use vfq_core::keys::Signable;
+use vfq_core::predicate::Predicate;
 use vfq_core::root::OwnerRoot;
 use vfq_core::round::{
     Lane, LaneId, Opening, PairKey, Refusal, ResultLeaf, ResultTag, RoundId, ScanResult,
@@ -29,6 +30,16 @@ async fn request_reply(
     scan: &RowScan,
     askers: &[(u32, u32)],
 ) -> Vec<u8> {
+    request_reply_through(network, &[0, 1], manifest, scan, askers).await.unwrap()
+}
+
+async fn request_reply_through(
+    network: &Network,
+    coordinators: &[usize],
+    manifest: Hash,
+    scan: &RowScan,
+    askers: &[(u32, u32)],
+) -> Option<Vec<u8>> {
     let scan = &compress_scan(&encode(scan));
     let askers = askers.iter().map(|&(analyst, key_index)| {
         (MemberId(analyst), derive_key("analyst", key_index).public_key())
@@ -41,7 +52,7 @@ async fn request_reply(
         scans: vec![AssignedScan { position: POSITION, scan, askers: askers.collect() }],
     };
     let request = LaneRequest { version: network.get_root().version, task };
-    await_with_timeout(network.coordinators.request_reply(&[0, 1], &request)).await.unwrap()
+    await_with_timeout(network.coordinators.request_reply(coordinators, &request)).await.ok()
 }
 
 fn decode_item(reply: &[u8]) -> ScanReply<'_> {
@@ -131,19 +142,51 @@ async fn asker_above_its_rate_limit_gets_no_tag_and_the_signed_root_stays() {
     assert_eq!(reply[..Opening::SIGNATURE_BYTES], shared_reply[..Opening::SIGNATURE_BYTES]);
 }
 
-/// An owner receives no signed request, so it cannot tell which scans an analyst has asked for.
+/// Lets coordinator 0 invent `scan_count` scans, and returns whether an analyst then gets its tag
+/// through coordinator 1.
+async fn is_answered_after_forged_tasks(network: &Network, scan_count: u32) -> bool {
+    for index in 0..2 {
+        let scan = group_by(&[SEX]);
+        await_with_timeout(async {
+            while request_reply_through(network, &[index], MANIFEST, &scan, &[(1, 0)])
+                .await
+                .is_none()
+            {
+                sleep_between_polls().await;
+            }
+        })
+        .await;
+    }
+    for index in 0..scan_count as usize {
+        let scan = RowScan::new(
+            Predicate::TRUE,
+            Vec::new(),
+            vec![[AGE, DAYS_SUPPLY, DISPENSE_AMOUNT][index % 3]],
+        );
+        request_reply_through(network, &[0], Hash([2; 32]), &scan, &[(2, 1)]).await.unwrap();
+    }
+    let reply = request_reply_through(network, &[1], MANIFEST, &group_by(&[AGE]), &[(2, 1)]).await;
+    let reply = reply.unwrap();
+    matches!(decode_item(&reply), ScanReply { leaf: ResultLeaf::Cells(..), tags } if tags[0].is_some())
+}
+
 #[tokio::test]
-#[should_panic(expected = "known issue: a forged task uses up an analyst's rate limit")]
-async fn known_issue_forged_task_uses_up_no_limit_of_an_owner() {
+async fn forged_tasks_leave_half_of_the_rate_limit_to_the_other_coordinators() {
     let mut network = Network::start();
-    network.config.limits.analyst_scans_per_minute = Some(1);
+    network.config.limits.analyst_scans_per_minute = Some(2);
     let _owner = network.start_loaded_owner(&generate_batches::<1>()).await;
-    network.request_cells(network.get_root().version).await.unwrap();
-    let forged_manifest = Hash([2; 32]);
-    request_reply(&network, forged_manifest, &group_by(&[SEX]), &[(2, 1)]).await;
-    let reply = request_reply(&network, MANIFEST, &group_by(&[AGE]), &[(2, 1)]).await;
-    let has_tag = decode_item(&reply).tags[0].is_some();
-    assert!(has_tag, "known issue: a forged task uses up an analyst's rate limit");
+    assert!(is_answered_after_forged_tasks(&network, 3).await);
+}
+
+/// An owner receives no signed request, and even its refusals cost bandwidth.
+#[tokio::test]
+#[should_panic(expected = "known issue: forged tasks use up the upload limit")]
+async fn known_issue_forged_task_uses_up_no_bandwidth_of_an_owner() {
+    let mut network = Network::start();
+    network.config.limits.upload_bytes_per_second = Some(300);
+    let _owner = network.start_loaded_owner(&generate_batches::<1>()).await;
+    let is_answered = is_answered_after_forged_tasks(&network, 100).await;
+    assert!(is_answered, "known issue: forged tasks use up the upload limit");
 }
 
 /// Panics after it has evaluated a scan by age.
