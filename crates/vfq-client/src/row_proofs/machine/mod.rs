@@ -30,9 +30,18 @@ pub const ROW_PROOF_BATCH_SIZE: usize = 64;
 pub type TaskKey = (usize, OwnerId);
 /// A task, and the rank of the coordinator that has delivered a proof for it.
 pub type DeliveryId = (TaskKey, usize);
-/// When each owner last gave a session a valid proof. It may be working through the session's other
-/// queries, so their machines share this.
-pub type ProofTimes = Arc<Mutex<HashMap<OwnerId, Instant>>>;
+/// What the machines of a session share about each owner.
+pub type ProofTimes = Arc<Mutex<HashMap<OwnerId, OwnerHistory>>>;
+
+/// The outcomes of a session's earlier tasks at one owner.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct OwnerHistory {
+    /// When it last gave a valid proof. It may be working through the session's other queries.
+    proof_time: Option<Instant>,
+    /// Whether two coordinators have since given it up against the third. All are then asked at
+    /// once, so that the third delays no further query.
+    was_outvoted: bool,
+}
 
 /// What the driver of a [`ProofMachine`] must do.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -103,7 +112,11 @@ impl ProofMachine {
         let mut unused_keys = BTreeSet::from_iter(self.tasks.keys().copied());
         for (key, route, cost) in tasks {
             if !unused_keys.remove(&key) {
-                self.tasks.insert(key, Task::new(now, route, cost, priority));
+                let mut task = Task::new(now, route, cost, priority);
+                if self.get_history(key.1).was_outvoted {
+                    task.relays.iter_mut().for_each(|relay| relay.start_attempt(now));
+                }
+                self.tasks.insert(key, task);
             }
             self.update_task(now, key, |_| ());
         }
@@ -159,7 +172,9 @@ impl ProofMachine {
             return false;
         }
         self.progress_time = now;
-        self.proof_times.lock().insert(key.1, now);
+        self.proof_times
+            .lock()
+            .insert(key.1, OwnerHistory { proof_time: Some(now), was_outvoted: false });
         self.remove_task(key).is_some()
     }
 
@@ -205,6 +220,10 @@ impl ProofMachine {
         std::mem::take(&mut self.failures)
     }
 
+    fn get_history(&self, owner: OwnerId) -> OwnerHistory {
+        self.proof_times.lock().get(&owner).copied().unwrap_or_default()
+    }
+
     /// Applies `change` to a pending task, and then the rules.
     fn update_task(&mut self, now: Instant, key: TaskKey, change: impl FnOnce(&mut Task)) {
         if self.poll_timeout().is_some_and(|(time, _)| time + MAX_TIMER_LAG < now) {
@@ -214,7 +233,7 @@ impl ProofMachine {
         self.clear_timer(key, &task);
         let earlier_ids = Vec::from_iter(task.relays.iter().filter_map(Relay::get_request_id));
         change(&mut task);
-        let proof_time = self.proof_times.lock().get(&key.1).copied();
+        let proof_time = self.get_history(key.1).proof_time;
         let step =
             task.advance(now, proof_time.unwrap_or(self.progress_time).max(self.progress_time));
         for id in earlier_ids {
@@ -224,6 +243,9 @@ impl ProofMachine {
         }
         if let ControlFlow::Break(failure) = step {
             self.failures.insert(key, failure);
+            if task.is_outvoted() {
+                self.proof_times.lock().entry(key.1).or_default().was_outvoted = true;
+            }
             if !matches!(failure, TaskFailure::Owner(_)) {
                 while self
                     .tasks

@@ -100,6 +100,13 @@ impl Task {
         self.relays.iter().position(|relay| relay.get_request_id() == Some(id))
     }
 
+    /// Returns whether two coordinators have given up, although the third was asked and has not.
+    pub fn is_outvoted(&self) -> bool {
+        let used = self.relays.iter().filter(|relay| relay.attempt != Attempt::Unused);
+        let failed = used.clone().filter(|relay| matches!(relay.attempt, Attempt::Failed { .. }));
+        (failed.count(), used.count()) == (2, 3)
+    }
+
     pub fn lacks_proof(&self) -> bool {
         self.relays.iter().all(|relay| relay.attempt != Attempt::Verifying)
     }

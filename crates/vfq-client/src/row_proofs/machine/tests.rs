@@ -173,6 +173,21 @@ fn two_of_three_coordinators_decide_and_the_third_is_asked_only_after_a_fault() 
 }
 
 #[test]
+fn owner_that_colludes_with_one_of_three_coordinators_delays_only_the_first_query() {
+    for colluder in 0..2 {
+        let mut replies = [(); 3].map(|()| (Missing(Offline), NEVER));
+        replies[colluder].0 = Accepted;
+        let times = ProofTimes::default();
+        let results = [(); 3].map(|()| {
+            let mut harness =
+                Harness::with_route(1, &[0, 1, 2], Priority::DefaultRule, times.clone());
+            harness.run_until_failure(&replies)
+        });
+        assert_eq!(results, [4, 0, 0].map(|time_s| (time_s, TaskFailure::Owner(Offline))));
+    }
+}
+
+#[test]
 fn background_task_does_not_wait_in_a_queue() {
     let mut harness = Harness::with_settings(1, Priority::Background, ProofTimes::default());
     let result = harness.run_until_failure(&[(Accepted, NEVER), (Accepted, NEVER)]);
@@ -248,7 +263,7 @@ fn timeouts_restart_with_a_proof_of_any_owner_or_of_another_query() {
 
     let mut harness = Harness::with_settings(1, Priority::Save, times.clone());
     harness.advance_to(10_000);
-    times.lock().insert(OWNER, harness.get_time());
+    times.lock().entry(OWNER).or_default().proof_time = Some(harness.get_time());
     assert_eq!(harness.run_until_failure(&silence), (25, TaskFailure::Unreachable));
 }
 
