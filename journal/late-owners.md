@@ -35,7 +35,7 @@ In its first 20 s, such an owner delays queries by up to 5 s. None fails.
 - **Any estimate as an explanation.** A new lane's microseconds excused an owner that had long been silent, until the next status. The p50 with
   stalling owners rose from 102 to 113 ms. A silent owner now has only the estimate of its oldest lane, and less than 10 ms do not count.
 - **A tolerance of 10** excluded an owner for a lane that the earlier rule had refused.
-- **500 ms for every silent owner** was not built. By arithmetic, a stall every 3 s would delay a sixth of the queries.
+- **500 ms for every silent owner** more than doubles the p99, as measured [below](#what-remains).
 
 ## The second upload
 
@@ -50,10 +50,13 @@ Only the last was built. An ordinary retry could cross the deferral and cause th
 
 ## What remains
 
-- An upload is awaited for 7 s [even if the other link is faster](bugs/slow-link-fails-large-result.md). Only a second upload could tell that, and it
+- An upload that [can finish in time](bugs/slow-link-fails-large-result.md) is awaited even if the other link is faster. Only a second upload could tell that, and it
   would halve the rate of a shared uplink.
-- An owner that is silent for about 300 ms is still excluded. A pause looks like a crash.
+- An owner that is silent for about 300 ms is still excluded. Until it ends, a pause looks like a stall of minutes, to three coordinators as to two. So
+  each stall costs the longest pause that is tolerated. With 1,000 owners of which one more stalls every 3 s, a grace period of 50, 500 and 1,100 ms gave a p99 of
+  338, 778 and 1,378 ms in virtual time, against a target of 600. `--grace-period-ms` lets an analyst make that choice.
 - An honest owner that is over 20 times slower than the estimate is excluded once its budget is spent, or after 5 s.
 - An owner that is as slow as its work allows cannot be told from a dishonest one. Under traffic that is estimated at 5% of a core, or
-  with results that may be large, pretending can fail queries: for 20 s or 16 MiB without a result, and indefinitely with valid ones.
+  with results that may be large, pretending can fail queries: for 20 s or 16 MiB without a result, and indefinitely with valid ones. A vote does not help, because
+  correct coordinators all see the same bytes and times. Any rule that excludes this owner excludes the honest slow one, and so biases answers against large owners.
 - A pretending owner gets the grace period whenever its queue was empty. The kinds of lane [now share](noisy-machines.md) only an owner's silence.

@@ -2,38 +2,60 @@
 
 ## The problem
 
-With two coordinators, no single fault excludes an owner. Would a third be worth its connections?
+Two coordinators cannot vote. One could hide an owner while the other was down, an owner with one of them could fail or delay every
+query, and two crashes failed every query. That last price was larger than expected: I had guessed that two failed coordinators of 16 exclude
+the 0.8% of owners that they share, but a client excludes no owner of which nobody has reported anything.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Two | 0 of 40 queries answered after two crashes or two pauses. A crash and false reports excluded 13% of the healthy owners with 4 coordinators, and 0.25% with 16 |
+| Three alike, and exclusion on all reports | No query failed, and no healthy owner was excluded. But each offline owner is listed three times, both others ask a failed primary's owners, and one colluding coordinator still has a veto. Commit `42ba8e10` has it as `experiments/third-coordinator/three.patch` |
+| A third that asks only for a client's retry, and exclusion on two reports (chosen) | Below |
+
+The third's owners follow the others in an entry's indexes, so old entries keep their meaning. The number is in the catalog's counters, and the
+steward can change it in a running network. It is not among the genesis' limits, because the row of those also dates the key set.
 
 ## Measurement
 
-`measure_exclusions_under_double_faults` in [the simulation](query-path-simulation.md) runs 400 owners with round trips of 40 ms,
-and 40 queries with a threshold of 95% during the first 4 s of the faults. For three, apply `experiments/third-coordinator/three.patch`.
+Virtual time, which charges no processor time: 200 owners, of which 4 have crashed and 4 are paused, 4 coordinators, round trips of 40 ms, and 40
+queries in the first 4 s of the faults. All are answered, and none excludes a healthy owner.
 
 ```text
-cargo test --all-features --test simulation measure_exclusions -- --ignored --nocapture
+cargo test --all-features --test simulation vote:: -- --nocapture
 ```
 
-Each cell has the answered queries, the share of healthy owners that answers and refusals list as excluded, and the p50.
+| Faults | p50 in ms | Retries |
+| --- | --- | --- |
+| None | 102 | 0 |
+| One crash | 103 | 195 |
+| One pause | 166 | 181 |
+| Two crashes | 160 | 145 |
+| Two pauses | 733 | 347 |
+| A crash and false reports | 449 | 287 |
+| A pause and false reports | 441 | 245 |
+| A crash and unlogged entries | 437 | 294 |
+| A crash and 5% of the primary links lost | 218 | 300 |
 
-| Faults | Two of 4 | Three of 4 | Two of 16 | Three of 16 |
-| --- | --- | --- | --- | --- |
-| None | 40, 0%, 104 ms | 40, 0%, 103 ms | 40, 0%, 104 ms | 40, 0%, 104 ms |
-| One crash | 40, 0%, 104 ms | 40, 0%, 103 ms | 40, 0%, 105 ms | 40, 0%, 104 ms |
-| Two crashes | 0, 0%, 3.8 s | 40, 0%, 104 ms | 0, 0%, 3.8 s | 40, 0%, 104 ms |
-| Two pauses | 0, 0%, 4.8 s | 40, 0%, 302 ms | 0, 0%, 5.1 s | 40, 0%, 120 ms |
-| A crash, and another lists every owner as offline | 0, 13%, 5.4 s | 40, 0%, 417 ms | 40, 0.25%, 412 ms | 40, 0%, 406 ms |
-| A crash, and 5% of the primary links lost | 40, 1%, 196 ms | 40, 0%, 171 ms | 40, 0.5%, 196 ms | 40, 0%, 171 ms |
-| Owners' connections | 800 | 1,200 | 800 | 1,200 |
+Without a fault, the third sends nothing about its owners. It costs half as many connections again, with their pings, notices and handshakes, and
+each owner's cells can pass through one more party.
 
-The simulation charges no processor time. With three, both other coordinators ask a failed primary's owners.
+On real processes, one cluster of 1,000 owners with 1.5% offline and 4 coordinators took 100 standard queries a second, on 12 cores of a busy machine. Three runs of
+15 s with each setting alternated. The coordinators needed 13.6 ms of processor time for each query with two, and 14.2 ms with three. Single runs gave 13.1 to 14.1, and 13.6 to 15.3.
+Neither the latency nor the analysts' time rose. With three, all 1,240 queries were answered while two coordinators were killed.
 
-## Choice
+## What failed
 
-Two. The third gains nothing without a fault or under any single one, which is what the product promises to survive. It costs half as
-many connections again, 12,000 for 4,000 owners, with their pings, buffers and handshakes after a restart. Each owner's cells can also
-pass through one more party.
+- **Any two reports decide at once.** The random simulation found a primary and a tertiary that lied together, and outvoted a correct
+  secondary before it had been asked. The remaining coordinator now gets 0.3 to 1 s after the retry. A colluding owner can use that time.
+- **Overdue as a vote.** An upload can silence the owner's other links, so two brief reports would override the coordinator that receives its
+  bytes. Against such a claim, a report counts after 1.5 s without progress.
+- **One deferral for each large reply.** The third would have used it up, so that the secondary got a second upload. Each link now has one.
 
-The price is larger than expected. I had guessed that two failed coordinators of 16 exclude the 0.8% of owners that they share. Instead
-every query fails as unavailable, because a client excludes no owner of which no coordinator has reported anything. A network that must
-survive two failed coordinators needs the third, and the patch shows that the machines need no other change. The assignment decides
-which entries are admitted, so that would be a new format version.
+## What remains
+
+- Two false reports of the first two coordinators exclude an owner without the third, and so do a false one and a lost link. Asking the third
+  about every offline owner would add a round trip to nearly every query.
+- Two coordinators that both send statuses and never a result or a report still fail a query.
+- With two coordinators in the network, or two of an owner's down, one report decides. Otherwise an offline owner would fail every query.

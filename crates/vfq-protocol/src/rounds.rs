@@ -209,6 +209,11 @@ pub enum OwnerDelay {
     },
     /// The owner has abandoned the lane after a delay that the work in its queue explains.
     Backlogged,
+    /// Like a costly [`Self::Evaluating`], while the rate of the arriving reply predicts its end.
+    Uploading {
+        /// Whether it ends while clients wait. If not, another coordinator's link may be faster.
+        is_timely: bool,
+    },
 }
 
 /// Names the results of some owners for one request.

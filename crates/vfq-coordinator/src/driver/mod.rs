@@ -187,6 +187,9 @@ impl Driver {
             OwnerEvent::Outcome(connection, lane, outcome) => {
                 self.machine.handle_outcome(now, connection, lane, outcome)
             }
+            OwnerEvent::UploadStart { connection, lane, size_bytes } => {
+                self.machine.handle_upload_start(connection, lane, size_bytes);
+            }
             OwnerEvent::Progress { connection, lane, received_bytes } => {
                 self.machine.handle_progress(now, connection, lane, received_bytes);
             }

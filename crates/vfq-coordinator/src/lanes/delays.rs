@@ -21,6 +21,7 @@ pub enum Delay {
     OverdueSince(Duration),
     Evaluating { is_costly: bool },
     Backlogged,
+    Uploading { is_timely: bool },
 }
 
 /// What each owner may still delay, indexed by owner. It outlives the owners' connections.
@@ -70,7 +71,9 @@ impl DelayBudgets {
         let time = now + MIN_STATUS_INTERVAL;
         if let Some(end) = self.explain_delay(owner, (queue, has_progress), lane, time, now) {
             let end = end.min(next_change.unwrap_or(end));
-            return Some((Delay::Evaluating { is_costly: true }, Some(end)));
+            let upload =
+                queue.predict_upload(lane.round).map(|is_timely| Delay::Uploading { is_timely });
+            return Some((upload.unwrap_or(Delay::Evaluating { is_costly: true }), Some(end)));
         }
         let OwnerBudgets { unexplained, lanes } = self.get_budgets(owner);
         if has_progress

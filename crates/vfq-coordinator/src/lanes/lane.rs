@@ -373,6 +373,7 @@ fn build_status(delays: &[(OwnerId, Delay)], is_isolated: bool, now: Duration) -
         }
         Delay::Evaluating { is_costly } => OwnerDelay::Evaluating { is_costly },
         Delay::Backlogged => OwnerDelay::Backlogged,
+        Delay::Uploading { is_timely } => OwnerDelay::Uploading { is_timely },
     };
     let unavailable_owners =
         delays.iter().map(|&(owner, delay)| (owner, convert_delay(delay))).collect();

@@ -12,8 +12,9 @@ use vfq_protocol::proofs::MissingReason;
 use super::timing::{
     COST_TOLERANCE, EVALUATION_TIMEOUT, MAX_REPLY_TIME_SAMPLE, MAX_UNANSWERED_BYTES,
     MAX_UNANSWERED_REQUESTS, PRIMARY_MARGIN, REPLY_BYTE_TIME, REPLY_PROGRESS_TIME, RETRY_MARGIN,
-    STALL_TIMEOUT,
+    STALL_TIMEOUT, UPLOAD_TIMEOUT,
 };
+use super::upload::Upload;
 
 /// Names one connection of an owner.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -61,6 +62,8 @@ pub struct RequestQueue {
     part_due_time: Duration,
     /// Whether the last timed part was late. The first part of a reply is not timed.
     is_below_min_rate: bool,
+    /// The next reply, once its first part has arrived.
+    pub upload: Option<Box<Upload>>,
     /// The smoothed reply time, apart from the lanes' estimated costs.
     pub mean_reply_time: Option<Duration>,
 }
@@ -213,7 +216,7 @@ impl RequestQueue {
         let transfer_time = REPLY_BYTE_TIME * size_bytes.min(request.max_reply_bytes) as u32;
         let [estimated, tolerated] = [estimated, tolerated].map(|end| now.min(end + transfer_time));
         self.work_end = WorkEnd { estimated, tolerated };
-        (self.overdue_time, self.received_bytes) = (None, 0);
+        (self.overdue_time, self.received_bytes, self.upload) = (None, 0, None);
         // A punctual owner that is then paused must cost clients only the grace period.
         let reply_time = self.mean_reply_time.unwrap_or_default() + PRIMARY_MARGIN;
         let is_next_due =
@@ -240,6 +243,17 @@ impl RequestQueue {
         let new_bytes = (part_count * REPLY_PART_BYTES).saturating_sub(self.received_bytes);
         self.received_bytes += new_bytes;
         new_bytes
+    }
+
+    /// Records that the first part of a reply of `size_bytes` has arrived.
+    pub fn start_upload(&mut self, size_bytes: usize) {
+        let deadline = self.requests.front().map(|request| request.send_time + UPLOAD_TIMEOUT);
+        self.upload = deadline.map(|deadline| Upload::new(size_bytes, deadline).into());
+    }
+
+    /// Returns whether the reply for `round` is timely, if it is arriving and that can be predicted.
+    pub fn predict_upload(&self, round: RoundId) -> Option<bool> {
+        self.upload.as_ref()?.is_timely.filter(|_| self.requests[0].round == round)
     }
 
     /// Lets the `size_bytes` from [`Self::count_new_bytes`] explain the time that they take at the

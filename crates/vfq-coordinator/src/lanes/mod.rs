@@ -22,6 +22,7 @@ mod requests;
 mod rounds;
 mod takeover;
 pub mod timing;
+mod upload;
 mod verification;
 
 use std::collections::BTreeMap;
@@ -219,6 +220,13 @@ impl LaneMachine {
         }
     }
 
+    /// Records that the first part of the owner's next reply in `lane` announces `size_bytes`.
+    pub fn handle_upload_start(&mut self, connection: ConnectionId, lane: Lane, size_bytes: usize) {
+        if let Some(queue) = self.context.links.get_queue(connection, lane) {
+            queue.start_upload(size_bytes);
+        }
+    }
+
     /// Records that the owner has reported progress on `lane`, or that a large message is arriving.
     /// `received_bytes` of its next reply in `lane` have arrived so far.
     pub fn handle_progress(
@@ -237,6 +245,8 @@ impl LaneMachine {
         if new_bytes > 0 && delay_budgets.charge_bytes(connection.owner, lane, new_bytes) {
             has_changed |= queue.transfer_end <= now;
             queue.credit_bytes(new_bytes, now);
+            has_changed |=
+                queue.upload.as_mut().is_some_and(|it| it.record_progress(received_bytes, now));
         }
         if has_changed {
             self.wake_overdue_lanes(connection, lane);

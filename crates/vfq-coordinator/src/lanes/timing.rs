@@ -31,6 +31,12 @@ pub const EVALUATION_TIMEOUT: Duration = Duration::from_secs(9);
 pub const COST_TOLERANCE: u32 = 20;
 /// The time that each byte of a reply explains: 0.5 Mbit/s, since two connections share an uplink.
 pub const REPLY_BYTE_TIME: Duration = EVIDENCE_BYTE_TIME.saturating_mul(2);
+/// The time over which the rate of a reply is measured before it predicts the reply's end.
+pub const MIN_RATE_SAMPLE_TIME: Duration = Duration::from_secs(2);
+/// The least length of the intervals of which the fastest gives a reply's best rate.
+pub const RATE_INTERVAL: Duration = Duration::from_millis(500);
+/// A reply is timely if it ends within this time of its request. Clients wait for 9 s.
+pub const UPLOAD_TIMEOUT: Duration = Duration::from_millis(8_900);
 /// Further bytes of an owner in a lane explain no time, until one of its results is logged.
 pub const MAX_UNLOGGED_BYTES: usize = 4 * MAX_PROOF_BYTES;
 /// The unexplained time for which an owner that makes progress is awaited in one burst.

@@ -25,6 +25,7 @@ const MAX_SERVING_CHANGES: usize = 64;
 pub enum OwnerEvent {
     Serving(ConnectionId, bool),
     Disconnection(ConnectionId),
+    UploadStart { connection: ConnectionId, lane: Lane, size_bytes: usize },
     Progress { connection: ConnectionId, lane: Lane, received_bytes: usize },
     Outcome(ConnectionId, Lane, Result<Bytes, MissingReason>),
 }
@@ -107,6 +108,13 @@ impl ReplyReader {
                         size_bytes,
                         max_bytes: MAX_CLIENT_FRAME_BYTES,
                     });
+                }
+                // The encoding of `Outcome::Proof` starts with the variant index 0 and the length.
+                if partial_outcomes.is_empty()
+                    && let Some(Ok((0, size_bytes))) = decode_items::<(u32, usize)>(&part).next()
+                {
+                    let connection = self.id;
+                    batch.events.push(OwnerEvent::UploadStart { connection, lane, size_bytes });
                 }
                 partial_outcomes.extend_from_slice(&part);
                 self.record_transfer(batch);

@@ -7,11 +7,12 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, Shared};
 use tokio::task::JoinHandle;
-use tokio::time::timeout_at;
+use tokio::time::{sleep_until, timeout_at};
 use vfq_core::encoding::count_encoded_bytes;
 use vfq_core::round::Lane;
 
 use super::LaneService;
+use super::upload_pacer::UploadPacer;
 use crate::frame::{FrameError, FrameWriter};
 use vfq_protocol::limits::{LANE_TIMEOUT, LARGE_REPLY_BYTES, MAX_PROOF_BYTES, REPLY_PART_BYTES};
 use vfq_protocol::proofs::{MissingReason, Outcome, append_item};
@@ -50,6 +51,10 @@ pub struct LaneQueue {
     evaluation: Option<(JoinHandle<Result<LaneAnswer, FrameError>>, Instant)>,
     /// The remainder of a reply whose first parts have been sent.
     unsent_outcome: Bytes,
+    /// Has a value while that reply is a large one.
+    pacer: Option<UploadPacer>,
+    /// When the next progress report of a paused upload is due.
+    pause_end: Option<Instant>,
     /// The [`LaneService::wait_before_reply`] that precedes the first part. `Shared` makes it `Sync`.
     reply_wait: Option<Shared<BoxFuture<'static, ()>>>,
 }
@@ -57,6 +62,7 @@ pub struct LaneQueue {
 /// The answer to the first request of a batch.
 struct LaneAnswer {
     outcome: Bytes,
+    pacer: Option<UploadPacer>,
     is_timed_out: bool,
     remaining_requests: Bytes,
 }
@@ -68,6 +74,8 @@ impl LaneQueue {
             batches: VecDeque::new(),
             evaluation: None,
             unsent_outcome: Bytes::new(),
+            pacer: None,
+            pause_end: None,
             reply_wait: None,
         }
     }
@@ -104,6 +112,7 @@ impl LaneQueue {
                 return Ok(ClientMessage::Owner(OwnerMessage::LaneProgress(self.lane)));
             };
             (self.batches[0].0, self.unsent_outcome) = (answer.remaining_requests, answer.outcome);
+            self.pacer = answer.pacer;
             self.batches.pop_front_if(|(batch, _)| batch.is_empty());
             self.reply_wait =
                 Some(async move { service.wait_before_reply().await }.boxed().shared());
@@ -116,12 +125,22 @@ impl LaneQueue {
             reply_wait.await;
             self.reply_wait = None;
         }
+        if self.pause_end.is_none() {
+            self.pause_end =
+                self.pacer.as_mut().and_then(|pacer| pacer.admit_part(Instant::now()).err());
+        }
+        if let Some(time) = self.pause_end {
+            sleep_until(time.into()).await;
+            self.pause_end = None;
+            return Ok(ClientMessage::Owner(OwnerMessage::LaneProgress(self.lane)));
+        }
         Ok(ClientMessage::Owner(if self.unsent_outcome.len() > REPLY_PART_BYTES {
             OwnerMessage::LaneOutcomesPart(
                 self.lane,
                 self.unsent_outcome.split_to(REPLY_PART_BYTES),
             )
         } else {
+            self.pacer = None;
             OwnerMessage::LaneOutcomes(self.lane, std::mem::take(&mut self.unsent_outcome))
         }))
     }
@@ -169,27 +188,28 @@ fn answer_first_request(
         postcard::take_from_bytes(batch).map_err(|error| FrameError::Malformed(error.into()))?;
     // Each link has its own service.
     let link_id = std::ptr::from_ref(service).addr();
-    let check_repetition = |is_large| {
-        let encoded_request = &batch[..batch.len() - remainder.len()];
-        match service.get_large_replies() {
-            Some(replies)
-                if replies.defer_request(link_id, encoded_request, is_large, Instant::now()) =>
-            {
-                Err(MissingReason::SentElsewhere)
-            }
-            _ => Ok(()),
+    let (encoded_request, mut pacer) = (&batch[..batch.len() - remainder.len()], None);
+    let check_repetition = |is_large| match service.get_large_replies() {
+        Some(replies)
+            if replies.defer_request(link_id, encoded_request, is_large, Instant::now()) =>
+        {
+            Err(MissingReason::SentElsewhere)
         }
+        _ => Ok(()),
     };
     let mut reply = Vec::with_capacity(INITIAL_REPLY_BYTES);
     let mut result = check_repetition(false)
         .and_then(|()| service.evaluate_lane(&request, deadline, &mut reply));
     if result.is_ok() && (LARGE_REPLY_BYTES..=MAX_PROOF_BYTES).contains(&reply.len()) {
         result = check_repetition(true);
+        let replies = service.get_large_replies().filter(|_| result.is_ok());
+        pacer = replies.and_then(|replies| replies.start_upload(encoded_request, Instant::now()));
     }
     let mut outcome = Vec::with_capacity(count_encoded_bytes(&build_outcome(result, &reply)));
     append_item(&mut outcome, &build_outcome(result, &reply));
     Ok(LaneAnswer {
         outcome: outcome.into(),
+        pacer,
         is_timed_out: result == Err(MissingReason::Stalled),
         remaining_requests: batch.slice_ref(remainder),
     })

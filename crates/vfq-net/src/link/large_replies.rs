@@ -4,11 +4,15 @@
 //! once. It asks again only if a client does not get the result from the first.
 
 use std::hash::{BuildHasher, RandomState};
+use std::sync::Weak;
+use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use vfq_core::round::ROUND_LIFETIME_MS;
 use vfq_protocol::limits::LANE_TIMEOUT;
+
+use super::upload_pacer::UploadPacer;
 
 /// The time for which no request is deferred after a deferral has cost a client [`LANE_TIMEOUT`].
 /// A coordinator that reads slowly, or drops the reply, then cannot fail the repeated query too.
@@ -29,11 +33,21 @@ struct ReplyList {
 struct LargeReply {
     request_hash: u64,
     start_time: Instant,
+    /// The parts that its first unfinished upload has sent.
+    part_counter: Weak<AtomicUsize>,
     /// The links whose request has been deferred.
     deferred_link_ids: Vec<usize>,
 }
 
 impl LargeReplies {
+    /// Starts an upload of the reply to `request`, if [`Self::defer_request`] has recorded it as large.
+    pub(super) fn start_upload(&self, request: &[u8], now: Instant) -> Option<UploadPacer> {
+        let ReplyList { replies, hasher, .. } = &mut *self.0.lock();
+        let request_hash = hasher.hash_one(request);
+        let reply = replies.iter_mut().find(|reply| reply.request_hash == request_hash)?;
+        Some(UploadPacer::start_upload(&mut reply.part_counter, now))
+    }
+
     /// Returns whether the encoded `request` is the first repetition of one with a large reply by the
     /// link with `link_id`. Otherwise, `is_large` records that its own reply is large and about to be sent.
     pub(super) fn defer_request(
@@ -51,7 +65,12 @@ impl LargeReplies {
         let request_hash = hasher.hash_one(request);
         let Some(reply) = replies.iter_mut().find(|reply| reply.request_hash == request_hash)
         else {
-            let reply = LargeReply { request_hash, start_time: now, deferred_link_ids: Vec::new() };
+            let reply = LargeReply {
+                request_hash,
+                start_time: now,
+                part_counter: Weak::new(),
+                deferred_link_ids: Vec::new(),
+            };
             replies.extend(is_large.then_some(reply));
             return false;
         };

@@ -7,6 +7,7 @@ mod answers;
 mod driver;
 mod large_replies;
 mod stream;
+mod upload_pacer;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};

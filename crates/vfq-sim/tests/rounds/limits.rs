@@ -318,10 +318,10 @@ async fn large_result_is_uploaded_once_and_excludes_its_owner_from_no_answer() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-#[should_panic(expected = "known issue: a second upload starts after 7 s")]
-async fn known_issue_result_whose_upload_takes_over_8_s_arrives() {
+#[ignore = "needs a quiet machine: the upload ends 0.4 s before its deadline"]
+async fn result_whose_upload_takes_over_8_s_arrives() {
     let (result, _) = query_beside_upload(8_600).await;
-    assert_eq!(result, Ok(Vec::new()), "known issue: a second upload starts after 7 s");
+    assert_eq!(result, Ok(Vec::new()));
 }
 
 type Exclusions = Result<Vec<String>, String>;

@@ -55,6 +55,9 @@ pub(super) const PROGRESS_TIMEOUT: Duration = vfq_protocol::limits::LANE_TIMEOUT
 /// The age until which a lane awaits an owner whose work explains its delay. That leaves the rest of
 /// [`MAX_CHECKPOINT_AGE`] for the join.
 pub(super) const MAX_BACKLOG_WAIT: Duration = Duration::from_secs(9);
+/// An upload that is predicted to be timely is requested elsewhere only this long before that wait
+/// ends. The owner then defers no request of the next round, in case the prediction was a lie.
+pub(super) const LAST_RETRY_MARGIN: Duration = Duration::from_millis(100);
 /// A coordinator is not retried for this long after bytes that precede the lane's have arrived.
 pub(super) const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
 /// Those bytes are not verified, so they count only until this age of the lane. A retry then still

@@ -21,6 +21,24 @@ fn owner_cannot_fail_a_query_with_the_reason_of_a_withheld_result() {
     }
 }
 
+/// Correct coordinators report this of an owner that sends bytes at the minimum rate, or takes 20
+/// times the estimated time, on purpose. An honest owner on a slow link or machine looks the same.
+#[test]
+#[should_panic(expected = "known issue: an owner that fakes costly work fails a query")]
+fn known_issue_owner_that_fakes_costly_work_fails_no_query() {
+    let mut harness = Harness::start(0.5);
+    while !harness.is_finished() {
+        harness.open_round(|_| ());
+        let owner = harness.round().list_primary_owners(0)[0];
+        let delays = [(owner, OwnerDelay::Evaluating { is_costly: true })];
+        (0..2).for_each(|coordinator| harness.send_status(coordinator, &delays));
+        harness.deliver_all_except(&[owner]);
+        harness.wait_for_decision();
+    }
+    let result = harness.take_exclusions();
+    assert!(result.is_ok(), "known issue: an owner that fakes costly work fails a query");
+}
+
 #[test]
 fn coordinator_cannot_make_a_round_expire_by_sending_late_and_never_listing_an_absent_owner() {
     for delay in [OFFLINE, OwnerDelay::Missing(MissingReason::Stalled)] {

@@ -247,10 +247,36 @@ fn deferring_coordinator_is_retried_once_the_other_abandons_the_lane() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an upload on the slower link is awaited for 7 s")]
-fn known_issue_faster_link_replaces_a_slow_upload() {
-    let retry_count = count_retries_after_deferral(COSTLY);
-    assert_eq!(retry_count, 1, "known issue: an upload on the slower link is awaited for 7 s");
+fn faster_link_replaces_a_slow_upload() {
+    assert_eq!(count_retries_after_deferral(OwnerDelay::Uploading { is_timely: false }), 1);
+}
+
+#[test]
+fn timely_upload_is_requested_elsewhere_only_just_before_the_wait_ends() {
+    for (delay, expected_ms) in
+        [(COSTLY, 7_000), (OwnerDelay::Uploading { is_timely: true }, 8_900)]
+    {
+        let (mut harness, owner) = Harness::join(0.5);
+        harness.send_status(0, &[(owner, COSTLY)]);
+        harness.send_status(1, &[(owner, OwnerDelay::Missing(MissingReason::SentElsewhere))]);
+        harness.deliver_all_except(&[owner]);
+        while harness.retries.iter().all(|(coordinator, _)| *coordinator == 0) {
+            harness.send_status(0, &[(owner, delay)]);
+            harness.advance_time(100);
+        }
+        assert_eq!(harness.get_elapsed_ms(), expected_ms);
+    }
+}
+
+#[test]
+fn upload_that_is_predicted_to_be_late_is_still_awaited_beside_a_cut_link() {
+    let (mut harness, owner) = Harness::join(0.5);
+    harness.send_status(0, &[(owner, OwnerDelay::Uploading { is_timely: false })]);
+    harness.send_status(1, &[(owner, OFFLINE)]);
+    harness.deliver_all_except(&[owner]);
+    harness.advance_time(7_900);
+    harness.deliver_owners(0, &[owner]);
+    assert_eq!(harness.take_exclusions(), Ok(vec![]));
 }
 
 #[test]

@@ -235,6 +235,24 @@ fn upload_below_the_minimum_rate_explains_no_delay_after_its_first_part() {
 }
 
 #[test]
+fn upload_is_predicted_after_2_s_for_its_own_lane_only() {
+    let costly = Evaluating { is_costly: true };
+    for (part_count, is_timely) in [(17, true), (20, false), (usize::MAX >> 15, false)] {
+        let (mut simulation, owner) = start_network();
+        simulation.owners[owner.index()].fault = Some(OwnerFault::Stall);
+        let queries = [(); 2].map(|()| simulation.run_query(100));
+        simulation.machines[0].handle_upload_start(
+            get_connection(owner),
+            Lane::Fast,
+            part_count << 15,
+        );
+        let delays = upload_parts(&mut simulation, (owner, &queries[0]), 32 << 10, 5);
+        assert_eq!(delays[3..], [costly, OwnerDelay::Uploading { is_timely }], "{part_count}");
+        assert_eq!(simulation.verify_delivery(&queries[1], 0, 0).delays[&owner], costly);
+    }
+}
+
+#[test]
 fn lane_that_is_abandoned_behind_an_upload_is_backlogged_only_after_the_owners_timeout() {
     for (part_count, expected) in [(4, Missing(Stalled)), (12, Backlogged)] {
         let (mut simulation, owner) = start_network();

@@ -132,7 +132,14 @@ impl LaneReports {
                             if is_deferred && !target.is_deferred[other_rank] =>
                         {
                             let end = other.last_contact.unwrap_or(self.start) + SILENCE_TIMEOUT;
-                            end.min(self.start + MAX_TRANSFER_TIME)
+                            end.min(match target.is_upload_timely[other_rank] {
+                                Some(false) => return now,
+                                Some(true) => {
+                                    (self.start + MAX_BACKLOG_WAIT).min(self.expiry)
+                                        - LAST_RETRY_MARGIN
+                                }
+                                None => self.start + MAX_TRANSFER_TIME,
+                            })
                         }
                         _ if is_deferred => return now,
                         // A coordinator that runs sends its first status before any blocks.

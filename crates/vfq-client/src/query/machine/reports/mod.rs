@@ -86,6 +86,8 @@ struct Target {
     /// Whether the coordinator has reported [`MissingReason::SentElsewhere`]. Until it is retried
     /// after that, the result is expected of the other one.
     is_deferred: [bool; MAX_COORDINATORS_PER_OWNER],
+    /// What [`OwnerDelay::Uploading`] has said when the coordinator last listed the owner.
+    is_upload_timely: [Option<bool>; MAX_COORDINATORS_PER_OWNER],
     /// Whether the owner's work has explained its delay at any time.
     was_backlogged: bool,
     /// The earliest time since which any status has listed the owner as late.
@@ -247,10 +249,14 @@ impl LaneReports {
                 continue;
             }
             let was_working = target.is_working();
+            target.is_upload_timely[rank] = match delay {
+                OwnerDelay::Uploading { is_timely } => Some(is_timely),
+                _ => None,
+            };
             target.activities[rank] = match delay {
-                OwnerDelay::Evaluating { is_costly: true } | OwnerDelay::Backlogged => {
-                    Activity::Backlogged
-                }
+                OwnerDelay::Evaluating { is_costly: true }
+                | OwnerDelay::Uploading { .. }
+                | OwnerDelay::Backlogged => Activity::Backlogged,
                 OwnerDelay::Evaluating { .. } => Activity::Working,
                 OwnerDelay::Missing(MissingReason::Stalled)
                     if target.activities[rank] != Activity::None =>
@@ -272,7 +278,7 @@ impl LaneReports {
                     let since = now.checked_sub(overdue_time).unwrap_or(now);
                     Report::Late { since, is_evaluating: false }
                 }
-                (OwnerDelay::Evaluating { .. }, earlier) => {
+                (OwnerDelay::Evaluating { .. } | OwnerDelay::Uploading { .. }, earlier) => {
                     let since =
                         if let Some(&Report::Late { since, .. }) = earlier { since } else { now };
                     Report::Late { since, is_evaluating: true }
