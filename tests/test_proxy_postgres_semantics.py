@@ -103,6 +103,7 @@ def test_transaction_stays_usable_after_an_error(connection):
         ("29 * ONE / 100 * 100 >= 29", True),
         ("29 * ONE::float8 / 100 * 100 >= 29", False),
         ("ONE::real / 3", 1 / 3),
+        ("-ONE::real / 3::real", -0.3333333432674408),
     ],
 )
 @pytest.mark.parametrize("is_prepared", [False, True])
@@ -175,3 +176,9 @@ def test_integer_division_is_refused(connection, sql, is_prepared):
 def test_division_by_zero_is_an_error(connection, sql):
     with pytest.raises(psycopg.errors.DivisionByZero):
         connection.execute(sql)
+
+
+def test_sort_key_that_names_a_call_and_a_column_is_refused(connection):
+    sql = f"SELECT COUNT(*) FROM (SELECT n AS count FROM {BY_URGENCY}) u GROUP BY count"
+    with pytest.raises(psycopg.errors.SyntaxError, match="an alias"):
+        connection.execute(f"{sql} ORDER BY count")

@@ -5,7 +5,7 @@ from decimal import Decimal
 import pytest
 import sqlalchemy
 from harness import CLINIC_ID
-from sqlalchemy import func, select
+from sqlalchemy import case, func, select
 
 
 @pytest.fixture
@@ -43,3 +43,12 @@ def test_division_keeps_its_fraction_and_floor_division_is_refused(connection, r
     assert fetch_value(count / func.count()) == Decimal("0.6")
     with pytest.raises(sqlalchemy.exc.ProgrammingError, match="integer division"):
         fetch_value(count // func.count())
+
+
+@pytest.mark.parametrize("labels", [("high", "low"), (1, 2)])
+def test_parameters_are_results_of_case(connection, records, labels):
+    band = case((records.c.cost > 0, labels[0]), else_=labels[1]).label("band")
+    size = case((func.count() > 2, labels[0]), else_=labels[1])
+    statement = select(band, func.count(), size).where(records.c.owner_id == CLINIC_ID)
+    rows = connection.execute(statement.group_by(band).order_by(band)).all()
+    assert rows == [(labels[0], 2, labels[1]), (labels[1], 3, labels[0])]

@@ -21,7 +21,7 @@ use vfq_verify::VerifiedState;
 use vfq_verify::answer::logged::{
     CountedEntry, LoggedAnswer, LoggedError, LoggedGroup, Uncertifiable,
 };
-use vfq_verify::answer::{AnswerError, CoveragePolicy, GroupBudget};
+use vfq_verify::answer::{AnswerError, CoveragePolicy, GroupBudget, StatementSummary};
 use vfq_verify::row_proof::RowProofInput;
 
 pub(crate) use self::exceptions::ContradictedOwners;
@@ -148,14 +148,7 @@ impl Session {
         let (state, mut stats) = (state.clone(), answer.map(|it| it.stats).unwrap_or_default());
         let statements = answer.map(|it| it.summary().statements.clone()).unwrap_or_default();
         run_blocking(move || {
-            // The statements of `answer` may be in another dialect than the default one.
-            let parse = |sql: &str, schema: &[Attribute]| {
-                let known = statements.iter().find(|known| known.statement.sql == sql);
-                known.map_or_else(
-                    || parse_query(sql, schema),
-                    |known| Ok(Query::clone(&known.query)),
-                )
-            };
+            let parse = |sql: &str, schema: &[Attribute]| recall_query(&statements, sql, schema);
             let mut worker_cpu_time = Duration::ZERO;
             let mut verify_proofs = |state: &VerifiedState, inputs: &[RowProofInput]| {
                 verify_in_parallel(state, inputs, &mut worker_cpu_time)
@@ -175,6 +168,16 @@ impl Session {
         })
         .await
     }
+}
+
+/// Like [`parse_query`], but one of the `known` statements keeps its dialect.
+fn recall_query(
+    known: &[StatementSummary],
+    sql: &str,
+    schema: &[Attribute],
+) -> Result<Query, String> {
+    let statement = known.iter().find(|known| known.statement.sql == sql);
+    statement.map_or_else(|| parse_query(sql, schema), |known| Ok(Query::clone(&known.query)))
 }
 
 pub(crate) fn parse_query(sql: &str, schema: &[Attribute]) -> Result<Query, String> {

@@ -10,7 +10,7 @@ use vfq_verify::answer::logged::LoggedAnswer;
 use vfq_verify::answer::{AcceptedStatement, MissingProofs, PROVE_ALL};
 use vfq_verify::row_proof::VerifiedRowProof;
 
-use super::{FinalizationError, convert_error, parse_query};
+use super::{FinalizationError, convert_error, recall_query};
 use crate::blocking::run_blocking;
 use crate::{Answer, QueryError, QueryOptions, Session};
 
@@ -34,8 +34,12 @@ impl Session {
                 continue;
             }
             let (own_group, own_state, policy) = (group.clone(), state.clone(), logged.policy);
-            let answer =
-                run_blocking(move || own_group.restore_answer(&own_state, policy, &parse_query));
+            let known = pending.summary().statements.clone();
+            let answer = run_blocking(move || {
+                own_group.restore_answer(&own_state, policy, &|sql, schema| {
+                    recall_query(&known, sql, schema)
+                })
+            });
             let answer = answer.await.map_err(convert_error)?;
             let (statements, summaries) = (answer.statements(), &answer.summary().statements);
             let required = statements.iter().zip(summaries).map(|(statement, summary)| {

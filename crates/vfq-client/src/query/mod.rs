@@ -245,6 +245,8 @@ impl Session {
         on_round: RoundCallback<'_>,
     ) -> Result<Contributions, QueryError> {
         let (synchronizer, mut has_synced) = (self.synchronizer(), false);
+        // Concurrent queries keep storing later checkpoints, so this is read only once.
+        let stored_size = tokio::sync::OnceCell::new();
         loop {
             let timed_state = self.get_recent_timed_state().await?;
             let planned = measure_cpu_time(&mut stats.verify_cpu_time, || {
@@ -264,7 +266,8 @@ impl Session {
                 return self.run_machine(plan, stats, on_round).await;
             }
             // Another process of the session may have answered at the stored checkpoint.
-            if timed_state.state.tree_size() >= synchronizer.read_stored_size().await? {
+            let min_size = stored_size.get_or_try_init(|| synchronizer.read_stored_size()).await?;
+            if timed_state.state.tree_size() >= *min_size {
                 let first_state = timed_state.state.clone();
                 return Ok(Contributions {
                     verifier,

@@ -168,6 +168,18 @@ impl ParameterTypes {
 }
 
 impl Scope<'_> {
+    /// In a description, returns a text that stands for the result `syntax` of a `CASE`, if that is a
+    /// placeholder without a cast or with one to a text.
+    pub fn describe_text_result(&self, syntax: &Expr) -> Option<Literal> {
+        let operand = match split_cast(syntax) {
+            Some((_, operand, DataType::Text | DataType::Varchar(None))) => operand,
+            _ => strip_parentheses(syntax),
+        };
+        // Any other use of the placeholder determines its type, which is a text by default.
+        (matches!(operand, Expr::Value(_)) && self.parameter_types?.update_type(operand, |_| ()))
+            .then(|| Literal::Text(String::new()))
+    }
+
     /// In a description, returns true if one operand of a test is a placeholder, and gives it the
     /// type that `find_type` returns for the other.
     pub fn record_placeholder_test(

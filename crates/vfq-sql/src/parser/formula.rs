@@ -55,15 +55,18 @@ impl GroupScope<'_> {
                 self.add_case(syntax, [true, false].into_iter().map(build_branch))
             }
             Expr::Case { operand, conditions, else_result, .. } => {
+                let resolve_result = |result| match self.names.describe_text_result(result) {
+                    Some(text) => self.resolve_literal(result, &text),
+                    None => self.resolve_term(result),
+                };
                 let branches = conditions.iter().map(|CaseWhen { condition, result }| {
                     Ok((
                         self.translate_when(operand.as_deref(), condition)?,
-                        self.resolve_term(result)?,
+                        resolve_result(result)?,
                     ))
                 });
-                let otherwise = else_result
-                    .iter()
-                    .map(|result| Ok((Predicate::TRUE, self.resolve_term(result)?)));
+                let otherwise =
+                    else_result.iter().map(|result| Ok((Predicate::TRUE, resolve_result(result)?)));
                 self.add_case(syntax, branches.chain(otherwise))
             }
             Expr::BinaryOp { left, op, right } => {
@@ -319,6 +322,10 @@ impl GroupScope<'_> {
 
     fn add_negation(&self, syntax: &Expr, operand: Term) -> Translation<Term> {
         let factor = Term::Constant { unscaled: -1, scale: 0 };
+        let factor = match self.is_postgres() && self.has_single_type([operand]) {
+            true => self.round_to_single(factor)?,
+            false => factor,
+        };
         self.add_arithmetic(syntax, Operator::Multiply, factor, operand)
     }
 

@@ -9,6 +9,7 @@ use vfq_core::value::Value;
 use vfq_plan::query::{GroupExpression, QueryColumn};
 use vfq_plan::table::CellType;
 
+use super::Dialect;
 use super::call::Call;
 use super::condition::{ConditionScope, Test, is_condition};
 use super::error::{Diagnostic, Translation};
@@ -100,10 +101,14 @@ impl Scope<'_> {
         self.build_case(syntax, branches)
     }
 
-    /// Resolves a result of `CASE`. In a cohort, that can be a literal or a placeholder that is cast
-    /// to an integer, as drivers send the 1 and the 0 of a flag.
+    /// Resolves a result of `CASE`. In a cohort or in PostgreSQL's dialect, that can be a literal or
+    /// a placeholder that is cast to an integer, as drivers send the 1 and the 0 of a flag.
     fn resolve_branch(&self, syntax: &Expr) -> Translation<GroupExpression> {
-        if self.patients.is_some()
+        if let Some((value, cell_type)) =
+            self.describe_text_result(syntax).and_then(|text| text.to_value())
+        {
+            return Ok(GroupExpression::Constant(value, cell_type));
+        } else if (self.patients.is_some() || self.dialect == Dialect::PostgreSql)
             && let Some((_, _, data_type)) = split_cast(syntax)
             && let Some((CellType::Integer, _)) = parse_number_type(data_type)
             && let Some(literal) = self.parse_argument(syntax, CellType::Integer)?

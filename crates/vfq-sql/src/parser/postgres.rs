@@ -4,12 +4,13 @@
 
 use std::collections::BTreeSet;
 
-use sqlparser::ast::{Expr, Function, Ident};
+use sqlparser::ast::{Expr, Function, Ident, OrderByKind, Query, SelectItem};
 use vfq_plan::query::{Operation, OuterColumn, Statistic, Term};
 use vfq_plan::table::CellType;
 
 use super::Dialect;
 use super::error::{Diagnostic, Translation};
+use super::scalar::strip_parentheses;
 use super::term::GroupScope;
 
 /// What determines the type of a term.
@@ -141,6 +142,34 @@ impl GroupScope<'_> {
             _ => term.is_aggregate() || self.find_outer_aggregate(term).is_some(),
         }
     }
+}
+
+/// Fails if a sort key of `query` is the name that PostgreSQL gives a call without an alias. It
+/// would sort by that output, and vfq by a column with the name.
+pub(super) fn check_sort_names(query: &Query) -> Translation<()> {
+    let (Some(select), Some(OrderByKind::Expressions(keys))) =
+        (query.body.as_select(), query.order_by.as_ref().map(|order_by| &order_by.kind))
+    else {
+        return Ok(());
+    };
+    let call_names = BTreeSet::from_iter(select.projection.iter().filter_map(|item| {
+        let SelectItem::UnnamedExpr(output) = item else { return None };
+        let mut output = output;
+        while let Expr::Nested(inner) | Expr::Cast { expr: inner, .. } = output {
+            output = inner;
+        }
+        let Expr::Function(call) = output else { return None };
+        Some(call.name.to_string().to_ascii_lowercase())
+    }));
+    for key in keys {
+        if let Expr::Identifier(name) = strip_parentheses(&key.expr)
+            && call_names.contains(&name.value.to_ascii_lowercase())
+        {
+            let message = format!("to order by {name}, give the output {name}(...) an alias");
+            return Err(Diagnostic::at(&key.expr, message));
+        }
+    }
+    Ok(())
 }
 
 pub(super) fn report_integer_division(syntax: &Expr) -> Diagnostic {

@@ -16,6 +16,7 @@ use super::error::{Diagnostic, Translation};
 use super::heading::derive_heading;
 use super::literal::Literal;
 use super::owner_filter::{remove_attribute_tests, translate_owner_filter};
+use super::postgres::check_sort_names;
 use super::scalar::{Alias, Scope, strip_parentheses};
 use super::term::{GroupScope, build_constant, intern_item};
 
@@ -97,6 +98,9 @@ pub(super) fn translate_order_and_limit(
     syntax: &ast::Query,
     scope: &GroupScope,
 ) -> Translation<()> {
+    if scope.is_postgres() {
+        check_sort_names(syntax)?;
+    }
     let order = syntax.order_by.as_ref().map(|order_by| translate_order(order_by, scope));
     let order = order.transpose()?.unwrap_or_default();
     let (offset, limit) = translate_limit(syntax.limit_clause.as_ref(), scope.names)?;
