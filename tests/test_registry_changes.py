@@ -6,9 +6,11 @@ import shutil
 import struct
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
+import psycopg
 import pytest
 from harness import TIMEOUT_SECONDS
 from known_issues.network import (
@@ -81,6 +83,11 @@ def link_cold_file(network, name, file_name):
     link_path.replace(path)
 
 
+def count_through_proxy(proxy):
+    with suppress(psycopg.Error), psycopg.connect(proxy, autocommit=True) as connection:
+        return connection.execute(COUNT_SQL).fetchone()
+
+
 def rotate_steward_key(network):
     run_until_available(network, "rotate-key")
 
@@ -131,7 +138,7 @@ def replace_nodes_while_servers_are_down(network):
 def scenario_every_role_follows_every_change(network):
     """Only the parties whose own keys change join again."""
     create_network(network, certifier_count=3, period_seconds=3)
-    row_count = 100
+    row_count, proxy = 100, network.start_proxy()
     changes = [
         rotate_coordinator_before_a_power_loss,
         rotate_steward_key,
@@ -143,7 +150,7 @@ def scenario_every_role_follows_every_change(network):
         network.require_answer(COUNT_SQL)
         change(network)
         print(change.__name__)
-        network.wait_until_ready(*network.processes)
+        network.wait_until_ready(*(name for name in network.processes if name != "proxy"))
         claims, row_count = generate_claims(10, seed), row_count + 10
         assert poll_until(
             lambda claims=claims: network.ingest_rows("o0", claims, check=False).returncode == 0,
@@ -152,6 +159,7 @@ def scenario_every_role_follows_every_change(network):
         path = f"answer-{seed}.vfq"
         assert network.require_answer(COUNT_SQL, f"--save-pending={path}")["rows"] == [[row_count]]
         network.run_as("alice", "finalize", f"--timeout={TIMEOUT_SECONDS}", path)
+        assert poll_until(lambda: count_through_proxy(proxy), TIMEOUT_SECONDS) == (row_count,)
 
 
 def scenario_owner_follows_an_epoch_that_has_lost_its_tile(network):
@@ -276,9 +284,14 @@ def scenario_wiped_node_is_neither_ready_nor_counted_without_the_history(network
     create_network(network)
     enroll_analysts(network, 300)
     network.stop_processes(*COORDINATORS)
+    file_names = ("entries-000000.blocks", "tiles-0-000000.blocks")
     for name in ("r1", "r2"):
-        link_cold_file(network, name, "entries-000000.blocks")
+        for file_name in file_names:
+            link_cold_file(network, name, file_name)
         network.restart_server(name)
+    # Like a mount that hangs, this blocks each thread that reads a cold tile.
+    os.mkfifo(network.directory / "pipe")
+    (network.directory / "pipe").replace(network.directory / file_names[1])
     network.stop_processes("r0")
     shutil.rmtree(network.directory / "r0/data")
     network.start_servers("r0")
@@ -287,7 +300,10 @@ def scenario_wiped_node_is_neither_ready_nor_counted_without_the_history(network
         result = network.run_steward(*arguments, check=False)
         assert result.returncode == 5 and "only 1 of the nodes" in result.stderr
     assert "yet to fetch" in network.get_readiness("r0")
-    link_cold_file(network, "r0", "entries-000000.blocks")
+    network.stop_processes("r0")
+    for file_name in file_names:
+        link_cold_file(network, "r0", file_name)
+    network.start_servers("r0")
     network.wait_until_ready("r0")
     run_until_available(network, "revoke", "r2")
 

@@ -6,5 +6,6 @@
 - **Cause:** Any read of the archive followed the links.
 - **Fix:** The archive refuses cold blocks unless the caller asks for them, which only blocking tasks do. A write still compares a
   linked block, which only a replay of archived entries causes.
-- **Tests:** `cold_storage_bounds_every_stream_and_is_needed_only_for_old_entries_and_proofs`
+- **Tests:** `cold_storage_bounds_every_stream_and_is_needed_only_for_old_entries_and_proofs`,
+  `scenario_wiped_node_is_neither_ready_nor_counted_without_the_history`
 - **Cost:** A returning log from before the local tiles is no longer compared. The scrubber replaces any block of another history.
