@@ -93,6 +93,7 @@ impl ProofFetch {
             table: session.synchronizer().coordinators.get_table(),
             start_time,
         };
+        fetch.machine.repeats_failed_tasks = state.get_pin().is_some();
         fetch.set_tasks(missing);
         fetch
     }
@@ -143,7 +144,7 @@ impl ProofFetch {
         self.scans = missing.iter().map(|missing| missing.scans.clone()).collect();
     }
 
-    /// Runs until every task has ended, or one has failed through no fault of its owner.
+    /// Runs until every task has ended, or without a pin, one has failed through no fault of its owner.
     /// `report_progress` receives the number that have ended, and `on_proof` each valid proof.
     pub async fn run(
         &mut self,

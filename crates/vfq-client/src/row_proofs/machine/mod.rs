@@ -73,6 +73,9 @@ pub struct ProofMachine {
     /// restarts the timeouts.
     progress_time: Instant,
     proof_times: ProofTimes,
+    /// Whether the query asks again for the tasks that fail, as one at a pin does. No failure then
+    /// ends another task.
+    pub(super) repeats_failed_tasks: bool,
 }
 
 impl ProofMachine {
@@ -96,6 +99,7 @@ impl ProofMachine {
             ready_batches,
             progress_time: now,
             proof_times,
+            repeats_failed_tasks: false,
         };
         machine.set_tasks(now, tasks, priority);
         machine
@@ -210,7 +214,7 @@ impl ProofMachine {
     }
 
     /// Returns the number of tasks that have neither a proof nor a failure. A failure that is not
-    /// the owner's ends all of them, since there can be no answer.
+    /// the owner's ends all of them, since there can be no answer unless the query repeats them.
     pub fn count_pending_tasks(&self) -> usize {
         self.tasks.len()
     }
@@ -246,7 +250,7 @@ impl ProofMachine {
             if task.is_outvoted() {
                 self.proof_times.lock().entry(key.1).or_default().was_outvoted = true;
             }
-            if !matches!(failure, TaskFailure::Owner(_)) {
+            if !matches!(failure, TaskFailure::Owner(_)) && !self.repeats_failed_tasks {
                 while self
                     .tasks
                     .keys()

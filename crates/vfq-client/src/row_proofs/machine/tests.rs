@@ -293,3 +293,16 @@ fn owner_has_five_seconds_to_reconnect_after_an_outage_of_its_coordinator() {
     let result = harness.run_until_failure(&[(Missing(Offline), NEVER), (Missing(Offline), NEVER)]);
     assert_eq!(result, (5, TaskFailure::Owner(Offline)));
 }
+
+#[test]
+fn backlog_ends_no_other_task_of_a_query_that_repeats_failed_tasks() {
+    for repeats_failed_tasks in [false, true] {
+        let mut harness = Harness::new(2);
+        harness.machine.repeats_failed_tasks = repeats_failed_tasks;
+        for coordinator in [0, 1] {
+            harness.send_reply(coordinator, OWNER, &Backlogged);
+        }
+        assert_eq!(harness.machine.take_failures(), [((0, OWNER), TaskFailure::Backlogged)].into());
+        assert_eq!(harness.machine.count_pending_tasks(), usize::from(repeats_failed_tasks));
+    }
+}
