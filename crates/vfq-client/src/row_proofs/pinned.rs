@@ -30,7 +30,8 @@ impl RowProofs<'_> {
         missing: &[MissingProofs],
         failures: BTreeMap<TaskKey, TaskFailure>,
     ) -> Result<Option<OwnerId>, QueryError> {
-        let owners = failures.keys().map(|&(_, owner)| (owner, ReportedReason::NoRowProof));
+        let owners =
+            failures.iter().map(|(&(_, owner), &failure)| (owner, convert_failure(failure)));
         *self.pending_owners.lock() = owners.collect();
         for (&(index, owner), failure) in &failures {
             let scans = &missing[index].scans;
@@ -49,5 +50,36 @@ impl RowProofs<'_> {
         self.reservation = None;
         sleep(RETRY_DELAY).await;
         Ok(self.session.has_new_pin_events(answer.state()).await?.then_some(owner))
+    }
+}
+
+/// Only [`ReportedReason::NoRowProof`] blames the owner.
+fn convert_failure(failure: TaskFailure) -> ReportedReason {
+    match failure {
+        TaskFailure::Backlogged | TaskFailure::Overloaded => ReportedReason::Overloaded,
+        TaskFailure::Unreachable => ReportedReason::Unreachable,
+        TaskFailure::Owner(MissingReason::RateLimit) => ReportedReason::RateLimit,
+        TaskFailure::Owner(MissingReason::BandwidthLimit) => ReportedReason::BandwidthLimit,
+        TaskFailure::Owner(_) => ReportedReason::NoRowProof,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn timeout_advises_a_revocation_only_if_the_owner_has_failed() {
+        for (failure, is_expected) in [
+            (TaskFailure::Backlogged, false),
+            (TaskFailure::Overloaded, false),
+            (TaskFailure::Unreachable, false),
+            (TaskFailure::Owner(MissingReason::RateLimit), false),
+            (TaskFailure::Owner(MissingReason::Offline), true),
+        ] {
+            let owners = [(OwnerId(0), convert_failure(failure))].into();
+            let message = PinError::Pending { owners, timeout: Duration::ZERO }.to_string();
+            assert_eq!(message.contains("vfq steward revoke"), is_expected, "{message}");
+        }
     }
 }
