@@ -267,3 +267,18 @@ fn measure_latency_with_stalling_owners() {
     });
     println!("{}", lines.join("\n"));
 }
+
+/// Lanes leave the leader's window without those owners, but answers wait for them.
+#[test]
+fn overload_of_a_tenth_of_the_owners_is_refused() {
+    const CAPACITY: u32 = 50;
+    let mut world = create_world(40, 4);
+    for owner in &mut world.owners[..3] {
+        owner.scan_time = Duration::from_secs(1) / CAPACITY;
+    }
+    let totals = run_load(world, 2 * CAPACITY, 20, Duration::from_secs(8));
+    println!("{totals:?}");
+    assert_eq!((totals.failure_count, totals.excluded_healthy_count), (0, 0));
+    assert!(10 * totals.answer_count >= 9 * 12 * CAPACITY as usize);
+    assert!(totals.answer_ms[1] <= 5_000 && totals.refusal_ms[1] <= 250);
+}

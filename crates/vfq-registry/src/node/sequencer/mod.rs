@@ -11,6 +11,7 @@ mod round_queue;
 mod round_queues;
 #[cfg(test)]
 mod round_tests;
+mod stragglers;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -223,9 +224,9 @@ impl Sequencer {
         self.proposed_replies.insert(raft_index, replies);
         self.ticks_since_batch = Some(0);
         let blocks = self.entries.take_entries(&mut state, self.now);
-        for lane in blocks.iter().map(|entry| entry.body.lane) {
+        for &ResultBlocks { lane, coordinator, .. } in blocks.iter().map(|entry| &entry.body) {
             let logged_count = state.get_admitted_owners(lane).map_or(0, |owners| owners.len());
-            self.rounds.record_entry(lane, logged_count, self.now);
+            self.rounds.record_entry(lane, coordinator, logged_count, self.now);
         }
         let round = self.rounds.take_round(&state, self.now);
         let proposal = round.map(|round| self.open_round(round, &mut state));

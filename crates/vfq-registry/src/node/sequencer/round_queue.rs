@@ -281,9 +281,20 @@ impl RoundQueue {
         Some(ClosedRound { content, asked_owners })
     }
 
-    /// Records an entry of `lane`, after which it has `logged_count` owners.
-    pub fn record_entry(&mut self, lane: LaneId, logged_count: usize, now: Duration) {
-        self.lanes[lane.lane.index()].window.record_entry(lane.round, logged_count, now);
+    /// Records an entry of `coordinator` for `lane`, after which it has `logged_count` owners.
+    pub fn record_entry(
+        &mut self,
+        lane: LaneId,
+        coordinator: MemberId,
+        logged_count: usize,
+        now: Duration,
+    ) {
+        self.lanes[lane.lane.index()].window.record_entry(
+            lane.round,
+            coordinator,
+            logged_count,
+            now,
+        );
     }
 
     fn record_request(&mut self, digest: Hash, now: Duration, timeout: Duration) {

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use vfq_core::hash::Hash;
+use vfq_core::ids::MemberId;
 use vfq_core::round::LaneId;
 use vfq_core::state::RegistryState;
 use vfq_protocol::RequestError;
@@ -50,7 +51,15 @@ impl RoundQueues {
         self.0.iter_mut().find_map(|queue| queue.take_round(state, now))
     }
 
-    pub fn record_entry(&mut self, lane: LaneId, logged_count: usize, now: Duration) {
-        self.0.iter_mut().for_each(|queue| queue.record_entry(lane, logged_count, now));
+    pub fn record_entry(
+        &mut self,
+        lane: LaneId,
+        coordinator: MemberId,
+        logged_count: usize,
+        now: Duration,
+    ) {
+        self.0
+            .iter_mut()
+            .for_each(|queue| queue.record_entry(lane, coordinator, logged_count, now));
     }
 }

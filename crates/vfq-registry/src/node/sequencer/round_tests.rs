@@ -94,7 +94,7 @@ impl Leader {
     }
 
     fn answer_lane(&mut self, round: RoundId, lane: Lane, owner_count: usize) {
-        self.queue.record_entry(LaneId { round, lane }, owner_count, self.get_time());
+        self.queue.record_entry(LaneId { round, lane }, MemberId(0), owner_count, self.get_time());
     }
 }
 

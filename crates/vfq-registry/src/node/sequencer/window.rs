@@ -11,6 +11,7 @@ use vfq_core::ids::MemberId;
 use vfq_core::round::{ROUND_LIFETIME_MS, RoundId};
 
 use super::round_duration::{BaseLatency, MAX_ROUND_DURATION, RoundDuration};
+use super::stragglers::Stragglers;
 
 /// Less than any request costs. A window without a lane admits one request of any cost.
 const MIN_SIZE_US: f64 = 10.0;
@@ -68,6 +69,7 @@ pub(super) struct Window {
     /// Until this time, a completion has shown those to be reachable.
     reachable_until: Duration,
     round_duration: RoundDuration,
+    stragglers: Stragglers,
 }
 
 /// What one round adds to a window.
@@ -125,6 +127,7 @@ impl Window {
             reachable_share: 1.0,
             reachable_until: Duration::ZERO,
             round_duration: RoundDuration::default(),
+            stragglers: Stragglers::default(),
         }
     }
 
@@ -184,8 +187,15 @@ impl Window {
         });
     }
 
-    /// Records an entry of `round`, after which the lane has `logged_count` owners.
-    pub fn record_entry(&mut self, round: RoundId, logged_count: usize, now: Duration) {
+    /// Records an entry of `coordinator`, after which the lane of `round` has `logged_count` owners.
+    pub fn record_entry(
+        &mut self,
+        round: RoundId,
+        coordinator: MemberId,
+        logged_count: usize,
+        now: Duration,
+    ) {
+        self.stragglers.record_entry(round, coordinator, logged_count, now);
         let Some(index) = self.lanes.iter().position(|lane| lane.round == round) else {
             let share = (logged_count as f64 / self.asked_count as f64).min(1.0);
             if COMPLETION_SHARE * share > self.reachable_share {
@@ -277,6 +287,7 @@ impl Window {
         if !lane.load.is_broad {
             return;
         }
+        self.stragglers.add_lane(lane.round, lane.total_cost_us, end_time + idle_time);
         // Owners answer in order, so the earlier lanes are no longer a load.
         self.lanes.drain(..index);
         let latency = (end_time - lane.start_time).max(Duration::from_millis(1));
@@ -307,7 +318,8 @@ impl Window {
                     * lane.total_cost_us as f64,
             ),
         };
-        self.size_us = size_us.clamp(MIN_SIZE_US, self.limits.max_size_us);
+        let limit_us = self.stragglers.find_limit_us(end_time + idle_time).unwrap_or(size_us);
+        self.size_us = size_us.min(limit_us).clamp(MIN_SIZE_US, self.limits.max_size_us);
     }
 }
 
@@ -336,7 +348,7 @@ mod tests {
                 };
                 window.start_lane(RoundId(round), load, to_time(300 * round));
                 if round == 0 {
-                    window.record_entry(RoundId(0), 4, to_time(20));
+                    window.record_entry(RoundId(0), MemberId(0), 4, to_time(20));
                 }
             }
             assert_eq!(window.get_round_capacity(100, to_time(1_000)).is_some(), is_pinned);

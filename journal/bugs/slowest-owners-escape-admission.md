@@ -1,0 +1,16 @@
+# The slowest owners escape admission
+
+**Found by** a model developer, at 1,000 statements a second with 4,000 owners.
+
+**Symptom.** For the first 15 s of the overload, the leader admitted about 900 statements a second, and their median latency was 8 s on every generator. Then 0.12% of the healthy owners were
+excluded, 15 statements failed, and refusals took 10 s, because they hit second attempts.
+
+**Cause.** A lane left the leader's window with nine tenths of its owners. Answers wait for the rest too, and nothing bounded their backlog. That this was the cause at full size is an inference from the latencies.
+The simulation shows the same exclusions with 3 slow owners of 40.
+
+**Fix.** An entry that adds owners more than 1.5 s after the lane has left the window limits the cost in flight for a second, in proportion to that lag. One coordinator could delay its entries, so the limit needs
+an eighth of them, and at least two.
+
+**Test.** `overload_of_a_tenth_of_the_owners_is_refused`. At twice those owners' capacity, their whole capacity is answered, at a p99 of 4.9 s, and refusals take 97 ms.
+
+**Cost.** A few overloaded owners now get queries refused that do not ask them. Overloaded owners that all have the same primary coordinator still cause no refusal.
