@@ -24,7 +24,25 @@ A plain scan [counts the zeros without a key](bugs/mask-ignores-rejected-rows-an
 
 An outer aggregate also rests on [each test of each row](bugs/mask-ignores-case-conditions.md).
 
-**Limits.** A sum of rates with different denominators does not cancel later.
+## Outer SELECTs
+
+Two rounds of patches listed the operators that test a value, and testers found more: arithmetic, keys, and totals of means. So the
+default is now the other way round. Any function of shown values is safe, so an outer aggregate rests on each input by itself. The
+exceptions are a short list of *forms* (`record_counts/forms.rs`), which follow from the statement and not from the data. A value
+of such a form is hidden only among values with the same operations and constants.
+
+| Option | Why not |
+| --- | --- |
+| No exceptions | One small site would mask the documented `STDDEV(rate)`, and every share of a total |
+| Decide by the value's product of aggregates | It omits roundings and cancels numerically, so the mask itself would depend on the small value |
+| Let a heavier addend hide a lighter one | The remainder of `1000 * large + small` is the small value |
+| Make each rate a new aggregate of the algebra | Two spellings of one mean would not cancel. A total keeps only how many patients remain without one group, and without all but one |
+| One count for all rejected rows | It masked every outer group. A rejected row now stays as an absent one, which later keys and conditions treat like any other |
+
+A wrong guess: only a difference can cancel a total. The generated test found that the sum of two means plus twice their standard deviation is twice the larger.
+
+**Limits.** A reader who knows the large groups' values can subtract them from a plain statistic. `ORDER BY` with `LIMIT`, a quantile
+and an overflow error compare a small value with others.
 
 **Cost.** One more patient scan for each masked sum or mean. With an outer `SELECT`, the groups are traced on one thread, and their traces are kept until it ends.
 On 98,288 groups, evaluation took 1.5 to 2.5 s of CPU with an outer sum or a window, and 0.76 s without one, in a test build on a loaded

@@ -74,3 +74,13 @@ def test_max_attributes_exempts_only_a_count_that_patient_scans_give(network):
     assert get_exit_code("service_date <> '1970-01-01'") == 3
     network.ingest_rows("o0", [row | {"patient_id": "", "service_date": "2026-01-02"}])
     assert get_exit_code("age <> 0") == 3
+
+
+def test_masked_sum_of_owner_ids_rests_on_owners_other_than_0(network):
+    network.create(owner_count=2)
+    for name, keys in [("o0", range(40)), ("o1", [0, 0, 0, *range(20)])]:
+        network.run_as(name, "owner", "announce", "patient_id")
+        rows = [{"patient_id": f"P{key}", "age": index} for index, key in enumerate(keys)]
+        network.ingest_rows(name, rows)
+    sql = "SELECT SUM(owner_id) FILTER (WHERE age < 3 OR owner_id = 0), SUM(owner_id) FROM records"
+    assert network.require_answer(sql, "--min-cell-count=11")["rows"] == [[None, 23]]

@@ -14,6 +14,7 @@ use vfq_core::value_set::ValueSet;
 use super::differences::Differences;
 use super::histogram::MAX_STATISTICS_WITH_MARGIN;
 use super::merging::{AbsoluteSums, ScanGroup, find_histogram_key};
+use super::outer_select::{Presence, TracedRow};
 use super::parallel::{map_items, sort_items};
 use super::record_counts::{GroupTraces, TermTraces, find_least_count};
 use super::result_group::ResultGroup;
@@ -244,23 +245,14 @@ impl BoundPlan {
         groups: &[ResultGroup],
         indexes: &[usize],
     ) -> Result<Vec<ResultRow>, TermError> {
-        let Query { outputs, outer_selects, having, .. } = &*self.query;
-        if !outer_selects.is_empty() {
+        if !self.query.outer_selects.is_empty() {
             let mut differences = Differences::new(self);
-            let inputs = rows.into_iter().zip(indexes).map(|(mut row, &index)| {
-                let traces = GroupTraces::new(&groups[index], index, &mut differences);
-                traces.set_counts(&mut row);
-                (row, outputs.iter().map(|output| traces.trace_term(output.term)).collect())
-            });
-            let mut traced_rows = Vec::from_iter(inputs);
-            let tested = if having.is_true() { &[] } else { groups };
-            let mut test_count = find_least_count(tested.iter().map(|group| {
-                GroupTraces::new(group, 0, &mut Differences::new(self)).count_test(having)
-            }));
-            for outer in outer_selects {
-                traced_rows = outer.evaluate(traced_rows, &mut test_count, &mut differences)?;
+            let mut traced_rows = self.trace_rows(rows, groups, indexes, &mut differences)?;
+            for outer in &self.query.outer_selects {
+                traced_rows = outer.evaluate(traced_rows, &mut differences)?;
             }
-            rows = traced_rows.into_iter().map(|(row, _)| row).collect();
+            traced_rows.retain(|traced| traced.presence.is_present);
+            rows = traced_rows.into_iter().map(|traced| traced.row).collect();
         }
         if !self.counts_patients() && find_patient_key(&self.schema).is_some() {
             // Any number of records can be one patient's.
@@ -270,6 +262,44 @@ impl BoundPlan {
             }
         }
         Ok(rows)
+    }
+
+    /// Traces `rows`, which are those of the `groups` with `indexes`. Absent rows follow them for
+    /// the other groups, if `HAVING` has tested a value.
+    fn trace_rows(
+        &self,
+        rows: Vec<ResultRow>,
+        groups: &[ResultGroup],
+        indexes: &[usize],
+        differences: &mut Differences,
+    ) -> Result<Vec<TracedRow>, TermError> {
+        let Query { outputs, having, offset, limit, .. } = &*self.query;
+        let returned = BTreeSet::from_iter(indexes);
+        let tested = 0..if having.is_true() { 0 } else { groups.len() };
+        let dropped = tested.filter(|index| !returned.contains(index)).map(|index| (None, index));
+        let (mut traced_rows, terms) = (Vec::new(), outputs.iter().map(|output| output.term));
+        for (row, index) in rows.into_iter().map(Some).zip(indexes.iter().copied()).chain(dropped) {
+            let traces = GroupTraces::new(&groups[index], index, differences);
+            let mut row = row.unwrap_or_else(|| ResultRow {
+                cells: terms.clone().map(|term| traces.get_cell(term)).collect(),
+                record_counts: Vec::new(),
+                selection_count: 0,
+                group_count: 0,
+                owner: None,
+            });
+            traces.set_counts(&mut row);
+            let presence = Presence::CERTAIN.apply_condition(&traces, having)?;
+            let traces = terms.clone().map(|term| traces.trace_term(term)).collect();
+            traced_rows.push(TracedRow { row, traces, presence });
+        }
+        if *offset > 0 || limit.is_some() {
+            let test_count = find_least_count(traced_rows.iter().map(|it| it.presence.test_count));
+            for (position, TracedRow { presence, .. }) in traced_rows.iter_mut().enumerate() {
+                *presence = presence.apply_limit(position < indexes.len(), test_count);
+            }
+        }
+        traced_rows.retain(|traced| traced.presence.is_relevant());
+        Ok(traced_rows)
     }
 
     /// Returns the number of rows that the scans of `check` count, if the plan has any.

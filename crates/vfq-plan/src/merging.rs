@@ -75,14 +75,21 @@ impl BoundPlan {
                     totals.get_measure_mut(source).subtracted_count += group.total.count;
                 } else if !self.is_null_in_histogram(source, key) {
                     let get_absolute_sum = |measure_index| get_absolute_sum(group, measure_index);
-                    add_cell(
-                        &mut totals,
-                        source,
-                        scan,
-                        (key, group.total),
-                        (self, owner_id),
-                        get_absolute_sum,
-                    );
+                    let nonzero_part = owner_id.filter(|&id| id != 0).and(match source.1 {
+                        Quantity::Rows => Some(Quantity::RowsOfNonzeroOwners),
+                        Quantity::Patients => Some(Quantity::PatientsOfNonzeroOwners),
+                        _ => None,
+                    });
+                    for quantity in [source.1].into_iter().chain(nonzero_part) {
+                        add_cell(
+                            &mut totals,
+                            (source.0, quantity),
+                            scan,
+                            (key, group.total),
+                            (self, owner_id),
+                            get_absolute_sum,
+                        );
+                    }
                 }
             }
         }
@@ -152,7 +159,10 @@ fn add_cell<'a>(
             }
             return;
         }
-        Quantity::Patients | Quantity::PatientsWithValue(_) | Quantity::PatientsWithNonzero(_) => {
+        Quantity::Patients
+        | Quantity::PatientsOfNonzeroOwners
+        | Quantity::PatientsWithValue(_)
+        | Quantity::PatientsWithNonzero(_) => {
             let max_cell_count = &mut totals.get_measure_mut(source).max_cell_count;
             *max_cell_count = count_patients().max(*max_cell_count);
             MeasureTotal { non_null_count: count_patients(), sum: aggregate.count.into() }

@@ -71,6 +71,10 @@ pub enum Quantity {
     PatientsWithNonzero(AttributeId),
     /// The rows with a value other than 0, whether or not they have a patient key.
     NonzeroValues(AttributeId),
+    /// The part of `Rows` whose `owner_id` is not 0. No subquery has it.
+    RowsOfNonzeroOwners,
+    /// The same for `Patients`.
+    PatientsOfNonzeroOwners,
     /// The rows without a patient key, which the answer reports.
     UnkeyedRows,
     /// The rows that violate [`Patients::keyed_filter`](crate::query::Patients::keyed_filter).
@@ -213,6 +217,7 @@ impl Quantity {
                 Self::PatientsWithValue(id)
             }
             Self::PatientsWithNonzero(_) => self,
+            Self::RowsOfNonzeroOwners => Self::PatientsOfNonzeroOwners,
             _ => Self::Patients,
         }
     }

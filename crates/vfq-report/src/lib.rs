@@ -31,8 +31,7 @@ pub use self::table::{CLAIM_LABEL, Masking, ReportTable};
 const LATE_MASK_WARNING: &str = "every value is masked, because the statement ran without the \
     mask and its records can all be one patient's: run it again with the mask";
 /// The warning for a mask on a statement that selects rows by their values.
-const SELECTION_WARNING: &str =
-    "the mask omits any row that HAVING or an outer WHERE selects by a value that it would mask";
+const SELECTION_WARNING: &str = "the mask omits any row that HAVING or an outer WHERE or GROUP BY selects by a value that it would mask";
 
 /// One statement's answer or refusal. `docs/querying.md` describes the fields.
 #[derive(Debug, Clone, Serialize)]

@@ -1,9 +1,10 @@
 //! One row of an outer `SELECT`, with the patients on which its values rest.
 
+use super::Presence;
 use crate::cell::Cell;
 use crate::differences::Differences;
 use crate::query::{OuterColumn, OuterSelect, Output, Term};
-use crate::record_counts::{TermTraces, Trace};
+use crate::record_counts::{TermTraces, Trace, find_least_count};
 use crate::table::ResultRow;
 use crate::term_values::{TermError, TermValues};
 
@@ -15,7 +16,11 @@ pub struct TracedCell {
 }
 
 /// A result row, with the trace of each cell.
-pub type TracedRow = (ResultRow, Vec<Trace>);
+pub struct TracedRow {
+    pub row: ResultRow,
+    pub traces: Vec<Trace>,
+    pub presence: Presence,
+}
 
 #[derive(Clone)]
 pub struct Row<'a> {
@@ -29,6 +34,7 @@ pub struct Row<'a> {
     pub selection_count: u64,
     /// See [`ResultRow::group_count`].
     pub group_count: u64,
+    pub presence: Presence,
 }
 
 impl TracedCell {
@@ -46,8 +52,8 @@ impl<'a> Row<'a> {
         differences: &mut Differences,
     ) -> Self {
         let columns = select.columns.iter().map(|column| match (column, input) {
-            (&OuterColumn::Input(index), Some((input, traces))) => {
-                TracedCell { cell: input.cells[index].clone(), trace: traces[index].clone() }
+            (&OuterColumn::Input(index), Some(TracedRow { row, traces, .. })) => {
+                TracedCell { cell: row.cells[index].clone(), trace: traces[index].clone() }
             }
             _ => TracedCell::new(Cell::Null, 0),
         });
@@ -56,8 +62,9 @@ impl<'a> Row<'a> {
             columns: columns.collect(),
             formulas: Vec::new(),
             formula_traces: Vec::new(),
-            selection_count: input.map_or(0, |input| input.0.selection_count),
-            group_count: input.map_or(0, |input| input.0.group_count),
+            selection_count: input.map_or(0, |input| input.row.selection_count),
+            group_count: input.map_or(0, |input| input.row.group_count),
+            presence: input.map_or(Presence::CERTAIN, |input| input.presence),
         };
         row.evaluate_formulas(differences);
         row
@@ -73,16 +80,29 @@ impl<'a> Row<'a> {
         }
     }
 
+    /// An error in a row that is absent fails no statement.
+    pub fn read_cell(&self, term: Term) -> Result<Cell, TermError> {
+        if self.presence.is_present { self.evaluate_term(term) } else { Ok(self.get_cell(term)) }
+    }
+
+    /// Returns the count of what grouping by `keys` reveals about the row.
+    pub fn count_keys(&self, keys: &[Term]) -> u64 {
+        find_least_count(
+            keys.iter().filter_map(|&key| Some(self.get_trace(key)?.count_comparison())),
+        )
+    }
+
     pub fn build_result(&self, outputs: &[Output]) -> Result<TracedRow, TermError> {
         let terms = || outputs.iter().map(|output| output.term);
         let row = ResultRow {
-            cells: terms().map(|term| self.evaluate_term(term)).collect::<Result<_, _>>()?,
+            cells: terms().map(|term| self.read_cell(term)).collect::<Result<_, _>>()?,
             record_counts: terms().map(|term| self.get_count(term)).collect(),
             selection_count: self.selection_count,
             group_count: self.group_count,
             owner: None,
         };
-        Ok((row, terms().map(|term| self.trace_term(term)).collect()))
+        let traces = terms().map(|term| self.trace_term(term)).collect();
+        Ok(TracedRow { row, traces, presence: self.presence })
     }
 }
 

@@ -7,47 +7,57 @@ use crate::arithmetic::interpolate_cells;
 use crate::cell::Cell;
 use crate::differences::Differences;
 use crate::query::{Rank, RowAggregate, Statistic};
-use crate::record_counts::{TermTraces, Trace, find_least_count};
+use crate::record_counts::{Form, Signature, TermTraces, Trace, find_least_count};
 use crate::term_values::{TermError, TermValues};
 
 /// A sum, a mean or a dispersion rests on the patients of its values other than 0, a quantile on those
 /// of the values that it selects, and a count of rows on none. Each also rests on every test of a row
 /// by itself, whatever its outcome, because the other rows' outcomes can be known. `test_count` has
-/// the tests of earlier clauses. Also returns the patients of the groups whose keys the result describes.
+/// the tests that have grouped `rows`. Also returns the patients of the groups whose keys the result
+/// describes.
 pub fn compute_aggregate<'a, 'b: 'a>(
     RowAggregate { statistic, operand, filter }: &RowAggregate,
     rows: impl Iterator<Item = &'a Row<'b>>,
     mut test_count: u64,
     differences: &mut Differences,
 ) -> Result<(TracedCell, u64), TermError> {
-    let (mut values, mut group_counts, mut null_count) = (Vec::new(), Vec::new(), 0);
+    let (mut values, mut group_counts) = (Vec::new(), Vec::new());
     let is_count = matches!(statistic, Statistic::Count | Statistic::CountDistinct);
     for row in rows {
-        test_count = find_least_count([test_count, row.count_test(filter)]);
-        if !row.evaluate_condition(filter)? {
+        let presence = row.presence.apply_condition(row, filter)?;
+        test_count = find_least_count([test_count, presence.test_count]);
+        if !presence.is_present {
             continue;
         }
         let (cell, trace) = (row.evaluate_term(*operand)?, row.trace_term(*operand));
         test_count = find_least_count([test_count, trace.test_count]);
-        // An aggregate tests whether its formula is NULL.
-        if trace.is_formula && (is_count || cell == Cell::Null) {
-            null_count = find_least_count([null_count, trace.count]);
-        }
         if cell != Cell::Null {
             group_counts.push(if trace.reads_key { row.group_count } else { 0 });
             values.push(TracedCell { cell, trace });
         }
     }
+    let compares_values = match statistic {
+        Statistic::CountDistinct => true,
+        Statistic::Discrete(_) | Statistic::Continuous(_) => {
+            values.iter().any(|value| value.trace.signature != values[0].trace.signature)
+        }
+        _ => false,
+    };
+    if compares_values {
+        let counts = values.iter().map(|value| value.trace.count_comparison());
+        test_count = find_least_count(counts.chain([test_count]));
+    }
     let mut key_count = 0;
     if !is_count && group_counts.iter().any(|&count| count > 0) {
         let keys = values.iter().zip(group_counts);
-        let keys = keys.map(|(value, count)| TracedCell::new(value.cell.clone(), count));
+        let keys = keys.map(|(value, count)| {
+            let mut key = TracedCell::new(value.cell.clone(), count);
+            key.trace.signature = Signature::new(Form::Total, ());
+            key
+        });
         key_count = compute_statistic(*statistic, keys.collect(), differences)?.trace.count;
     }
     let mut result = compute_statistic(*statistic, values, differences)?;
-    if is_count || result.trace.count == 0 {
-        test_count = find_least_count([test_count, null_count]);
-    }
     result.trace.count = find_least_count([result.trace.count, test_count]);
     result.trace.test_count = test_count;
     result.trace.is_formula |= test_count > 0;
@@ -116,9 +126,6 @@ fn interpolate(
     let position = Rank::locate_quantile(parts, values.len() as u64);
     let [low, high] = [position.floor(), position.ceil()].map(|index| &values[index as usize]);
     let cell = interpolate_cells([&low.cell, &high.cell], (parts, values.len() as u64), false)?;
-    // Their mean has the same records, and cancels like any value between them.
     let neighbors = [low, high].map(|value| (&value.cell, &value.trace));
-    let mut trace = Trace::from_values(&cell, &neighbors, Some(0.5), differences);
-    trace.count = find_least_count([low.trace.count, high.trace.count]);
-    Some(TracedCell { cell, trace })
+    Some(TracedCell { trace: Trace::from_neighbors(&cell, neighbors, differences), cell })
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use vfq_core::ids::AttributeId;
 
-use super::{TermTraces, Trace};
+use super::{Form, Signature, Sources, TermTraces, Trace};
 use crate::Source;
 use crate::cell::Cell;
 use crate::differences::{Contributors, Differences, Product};
@@ -35,7 +35,9 @@ impl<'a> GroupTraces<'a> {
                     traces.trace_aggregate(aggregate, Some(filter_index), differences)
                 }
                 Operation::HistogramSum { attribute, filter_index } => {
-                    traces.trace_histogram_sum(&cell(), attribute, filter_index, differences)
+                    let trace =
+                        traces.trace_histogram_sum(&cell(), attribute, filter_index, differences);
+                    traces.add_origin(trace, Signature::new(Form::Total, index))
                 }
                 Operation::OrderStatistic { attribute, filter_index, .. }
                 | Operation::Dispersion { attribute, filter_index, .. } => {
@@ -44,7 +46,8 @@ impl<'a> GroupTraces<'a> {
                     let omits_zeros = is_derived(attribute) && cell.to_float() != Some(0.0);
                     let (_, [count, _]) =
                         group.count_histogram(attribute, filter_index, omits_zeros);
-                    Trace::from_cell(&cell, count)
+                    let signature = Signature::new(Form::Ratio, index);
+                    traces.add_origin(Trace::from_cell(&cell, count), signature)
                 }
                 ref operation => {
                     traces.add_aggregates(operation.list_operands(), differences);
@@ -72,6 +75,10 @@ impl<'a> GroupTraces<'a> {
             let filtered = self.aggregates.iter().map(|entry| &entry.1).chain(&self.formulas);
             row.group_count = filtered.map(|trace| trace.count).chain(counts).max().unwrap_or(0);
         }
+    }
+
+    fn add_origin(&self, trace: Trace, signature: Signature) -> Trace {
+        Trace { signature, sources: Sources::from_group(self.group_index), ..trace }
     }
 
     fn add_aggregates(
@@ -113,7 +120,13 @@ impl<'a> GroupTraces<'a> {
         // A sum of zeros reveals the value of each of its records.
         let (_, [count, _]) = if counts.0 > 0 { counts } else { all };
         let is_count = matches!(term, Term::CountRows | Term::CountPatients | Term::Count(_));
-        let trace = Trace { product, is_count, ..Trace::from_cell(&cell, count) };
+        let is_mean = matches!(term, Term::Average(_) | Term::OwnerIdAverage);
+        let form = if is_mean { Form::Ratio } else { Form::Total };
+        let trace = self.add_origin(
+            Trace { product, is_count, ..Trace::from_cell(&cell, count) },
+            // Every group has the same aggregates in the same order.
+            Signature::new(form, ("aggregate", self.aggregates.len())),
+        );
         self.aggregates.push(((term, filter_index), trace.clone()));
         trace
     }
@@ -200,6 +213,11 @@ impl ResultGroup<'_> {
         term: Term,
         filter_index: Option<usize>,
     ) -> Option<(u64, [u64; 2])> {
+        if let Term::OwnerIdSum | Term::OwnerIdAverage = term {
+            let source = (filter_index, Quantity::RowsOfNonzeroOwners);
+            let count = self.totals.get_measure(source).total.non_null_count;
+            return Some((count, self.bound_patients(source, count)));
+        }
         let (Term::Sum(id) | Term::Average(id), true) = (term, self.counts_nonzero()) else {
             return None;
         };

@@ -3,16 +3,25 @@
 //! A value rests on the patients who contribute something other than zero to it. Every count is a
 //! lower bound, and 0 stands for a value that rests on nobody. Without a patient key, each record is
 //! a patient.
+//!
+//! An outer aggregate or group rests on each value that it depends on by itself. The exception is a
+//! statistic of values that have one [`Signature`], which rests on them together.
 
+mod forms;
 mod group;
+mod totals;
+
+use std::collections::BTreeSet;
 
 use vfq_core::predicate::Predicate;
 use vfq_core::value_set::ValueSet;
 
+pub(super) use self::forms::{Form, Signature};
 pub(super) use self::group::GroupTraces;
+use self::totals::Sources;
 use crate::cell::Cell;
 use crate::differences::{Differences, Product};
-use crate::query::{HavingColumn, Operation, Operator, Query, Term};
+use crate::query::{HavingColumn, Operation, Operator, OuterColumn, Query, Term};
 use crate::term_values::TermValues;
 
 /// What a value rests on.
@@ -21,6 +30,8 @@ pub(super) struct Trace {
     /// The value in terms of aggregates, which shows what remains of a later difference.
     product: Product,
     pub count: u64,
+    pub signature: Signature,
+    sources: Sources,
     /// Whether the value depends on a window, whose patients other rows have too.
     pub reads_window: bool,
     /// Whether the value is computed, and so can be 0 or NULL although patients contribute to it.
@@ -29,7 +40,8 @@ pub(super) struct Trace {
     pub reads_key: bool,
     /// Whether the value is a count of records or patients, or an outer sum of those.
     is_count: bool,
-    /// The least [`TermTraces::count_test`] of the conditions that have decided the value.
+    /// The least [`TermTraces::count_test`] of the conditions that have decided the value, and the
+    /// least count of its formulas that have no [`Form`].
     pub test_count: u64,
 }
 
@@ -40,6 +52,8 @@ impl Trace {
         Self {
             product,
             count,
+            signature: Signature::from_constant(cell),
+            sources: Sources::default(),
             reads_window: false,
             is_formula: false,
             reads_key: false,
@@ -48,36 +62,27 @@ impl Trace {
         }
     }
 
-    /// Traces `cell`, which is `weight` times the sum of `values`. Without a `weight`, it is another
-    /// function of them.
-    pub fn from_values(
+    /// Returns the count of what a comparison with other values reveals.
+    pub fn count_comparison(&self) -> u64 {
+        match self.signature.form {
+            Form::Constant => self.test_count,
+            _ => find_least_count([self.count, self.test_count]),
+        }
+    }
+
+    /// Traces `cell`, which is interpolated between the two `neighbors`.
+    pub fn from_neighbors(
         cell: &Cell,
-        values: &[(&Cell, &Self)],
-        weight: Option<f64>,
+        neighbors: [(&Cell, &Self); 2],
         differences: &mut Differences,
     ) -> Self {
-        let nonzero = Vec::from_iter(
-            values.iter().filter(|value| value.0.to_float() != Some(0.0)).map(|value| value.1),
-        );
-        let variable =
-            Vec::from_iter(nonzero.iter().copied().filter(|value| !value.product.is_constant()));
-        // Constants and zeros hide no other addend, but can be all that the result reveals.
-        let all = Vec::from_iter(values.iter().map(|value| value.1));
-        let counts = [&variable, &nonzero, &all].into_iter().map(|values| {
-            differences.unite_counts(values.iter().map(|value| (value.count, value.reads_window)))
-        });
-        let count = counts.into_iter().find(|&count| count > 0).unwrap_or(0);
-        let mut trace = Self::from_cell(cell, count);
-        trace.reads_window = all.iter().any(|value| value.reads_window);
-        trace.is_formula = all.iter().any(|value| value.is_formula);
-        trace.is_count = weight == Some(1.0) && all.iter().all(|value| value.is_count);
-        let addends = Vec::from_iter(variable.iter().map(|value| &value.product));
-        if let Some((product, remaining_count)) =
-            weight.and_then(|weight| differences.add_total(&addends, weight))
-        {
-            (trace.product, trace.count) = (product, find_least_count([count, remaining_count]));
+        let [low, high] = neighbors.map(|value| value.1);
+        // Their mean has the same records, and cancels like any value between them.
+        Self {
+            count: find_least_count([low.count, high.count]),
+            sources: low.sources.merge(high.sources),
+            ..Self::from_values(cell, &neighbors, Some(0.5), differences)
         }
-        trace
     }
 }
 
@@ -120,11 +125,37 @@ pub(super) trait TermTraces {
         let mut reads_key = operands.iter().any(|&term| self.reads_key(term));
         let get_product = |term| self.trace_term(term).product;
         let cell = self.get_cell(Term::Formula(index));
+        let get_signature = |term| match self.get_trace(term) {
+            Some(trace) => trace.signature,
+            None => Signature::from_constant(&self.get_cell(term)),
+        };
+        let merge_sources = |terms: &[Term]| {
+            let sources = terms.iter().filter_map(|&term| Some(self.get_trace(term)?.sources));
+            sources.fold(Sources::default(), Sources::merge)
+        };
+        let mut sources = merge_sources(&operands);
+        let mut is_constant =
+            operands.iter().all(|&term| get_signature(term).form == Form::Constant);
+        let mut signature = None;
         let product = match *operation {
-            Operation::Cast(operand, _)
-            | Operation::RoundToSingle(operand)
-            | Operation::Round(operand, _)
-            | Operation::RoundAsDecimal(operand, _) => Some(get_product(operand)),
+            Operation::Cast(operand, _) | Operation::RoundToSingle(operand) => {
+                let get_scale = |cell: &Cell| cell.to_decimal().map_or(u8::MAX, |number| number.1);
+                let is_exact = matches!(operation, Operation::Cast(..))
+                    && get_scale(&cell) >= get_scale(&self.get_cell(operand));
+                signature = match get_signature(operand) {
+                    signature if is_exact => Some(signature),
+                    signature => signature.apply_rounding(None),
+                };
+                Some(get_product(operand))
+            }
+            Operation::Round(operand, digits) | Operation::RoundAsDecimal(operand, digits) => {
+                signature = get_signature(operand).apply_rounding(Some(digits));
+                Some(get_product(operand))
+            }
+            Operation::Interpolation { neighbors: [low, _], parts, .. } => {
+                signature = Some(Signature::new(Form::Ratio, (get_signature(low).hash, parts)));
+                None
+            }
             Operation::Case(ref branches) => {
                 operands.clear();
                 let branch = branches.iter().find(|(condition, _)| {
@@ -134,6 +165,9 @@ pub(super) trait TermTraces {
                 });
                 operands.extend(branch.map(|branch| branch.1));
                 reads_key = branch.is_some_and(|branch| self.reads_key(branch.1));
+                sources = merge_sources(&Vec::from_iter(branch.map(|branch| branch.1)));
+                signature = branch.map(|branch| get_signature(branch.1));
+                is_constant = signature.is_none_or(|signature| signature.form == Form::Constant);
                 branch.map(|branch| get_product(branch.1))
             }
             Operation::Arithmetic(operator, left, right) => {
@@ -147,15 +181,27 @@ pub(super) trait TermTraces {
                     [left, right].map(get_product),
                     is_difference,
                 );
+                if matches!(operator, Operator::Add | Operator::Subtract) {
+                    remaining_counts.push(sources.count_remainder());
+                }
+                signature =
+                    Signature::apply_operator(operator, get_signature(left), get_signature(right));
                 Some(product)
             }
             _ => None,
         };
         let traces = || operands.iter().filter_map(|&term| self.get_trace(term));
+        let count = find_least_count(traces().map(|trace| trace.count).chain(remaining_counts));
+        if is_constant {
+            signature = Some(Signature::from_constant(&cell));
+        }
+        test_counts.extend(signature.is_none().then_some(count));
         Trace {
             product: (product.filter(|product| !product.is_constant()))
                 .unwrap_or_else(|| Trace::from_cell(&cell, 0).product),
-            count: find_least_count(traces().map(|trace| trace.count).chain(remaining_counts)),
+            count,
+            signature: signature.unwrap_or_else(|| Signature::new(Form::Final, index)),
+            sources,
             reads_window: traces().any(|trace| trace.reads_window),
             is_formula: true,
             reads_key,
@@ -179,7 +225,7 @@ pub(super) trait TermTraces {
                     |it: &&Predicate<_>| self.get_values().evaluate_condition(it) == Ok(true);
                 let counts = operands.iter().filter(holds).map(|it| self.count_selection(it));
                 // The operand that reveals the least explains the result.
-                counts.max_by_key(|&count| (count == 0, count)).unwrap_or(0)
+                find_greatest_count(counts)
             }
         }
     }
@@ -219,7 +265,7 @@ pub(super) trait TermTraces {
                     find_least_count(counts)
                 } else {
                     // The operand that reveals the least explains the outcome.
-                    counts.max_by_key(|&count| (count == 0, count)).unwrap_or(0)
+                    find_greatest_count(counts)
                 }
             }
         }
@@ -256,17 +302,55 @@ pub(super) fn find_least_count(counts: impl IntoIterator<Item = u64>) -> u64 {
     counts.into_iter().filter(|&count| count > 0).min().unwrap_or(0)
 }
 
+/// Returns the one of `counts` that masks the least, which is 0 if any is.
+pub(super) fn find_greatest_count(counts: impl IntoIterator<Item = u64>) -> u64 {
+    counts.into_iter().max_by_key(|&count| (count == 0, count)).unwrap_or(0)
+}
+
 impl Query {
     /// Returns false only if every [`selection_count`](crate::table::ResultRow::selection_count) is 0.
     pub fn selects_rows_by_value(&self) -> bool {
-        let outer_selects = (1..).zip(&self.outer_selects);
-        let outer_conditions = outer_selects
-            .flat_map(|(depth, outer)| [(depth, &outer.filter), (depth, &outer.having)]);
-        [(0, &self.having)].into_iter().chain(outer_conditions).any(|(depth, condition)| {
-            condition.columns().into_iter().flat_map(HavingColumn::terms).any(|term| {
-                !matches!(term, Term::Constant { .. })
-                    && !matches!(self.find_origin(depth, term), Some(Term::Key(_)))
+        let list_terms = |condition: &Predicate<HavingColumn>| {
+            Vec::from_iter(condition.columns().into_iter().flat_map(HavingColumn::terms))
+        };
+        let is_key = |depth, term| matches!(self.find_origin(depth, term), Some(Term::Key(_)));
+        let tests_value = |depth, condition| {
+            (list_terms(condition).into_iter())
+                .any(|term| !matches!(term, Term::Constant { .. }) && !is_key(depth, term))
+        };
+        tests_value(0, &self.having)
+            || (1..).zip(&self.outer_selects).any(|(depth, outer)| {
+                tests_value(depth, &outer.filter)
+                    || tests_value(depth, &outer.having)
+                    || outer.groups.iter().flatten().any(|&key| self.reads_aggregate(depth, key))
             })
-        })
+    }
+
+    /// Returns whether `term` of the `SELECT` at `depth` depends on more than keys and literals.
+    fn reads_aggregate(&self, depth: usize, term: Term) -> bool {
+        let (mut pending, mut visited) = (vec![(depth, term)], BTreeSet::new());
+        while let Some((depth, term)) = pending.pop() {
+            let get_outer = |depth: usize| Some(&self.outer_selects[depth.checked_sub(1)?]);
+            match (term, get_outer(depth)) {
+                _ if !visited.insert((depth, term)) => {}
+                (Term::Key(_) | Term::Constant { .. }, _) => {}
+                (Term::Formula(index), outer) => {
+                    let operation =
+                        &outer.map_or(&self.formulas, |it| &it.formulas)[index].operation;
+                    let operands = operation.list_operands();
+                    if operands.is_empty() && !matches!(operation, Operation::Literal(_)) {
+                        return true;
+                    }
+                    pending.extend(operands.into_iter().map(|operand| (depth, operand)));
+                }
+                (Term::Column { index, .. }, Some(outer)) => {
+                    let OuterColumn::Input(index) = outer.columns[index] else { return true };
+                    let outputs = get_outer(depth - 1).map_or(&self.outputs, |it| &it.outputs);
+                    pending.push((depth - 1, outputs[index].term));
+                }
+                _ => return true,
+            }
+        }
+        false
     }
 }

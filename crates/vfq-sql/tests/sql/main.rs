@@ -6,6 +6,7 @@ mod evaluation;
 mod literals;
 mod masking;
 mod network;
+mod non_interference;
 mod outer;
 mod parameters;
 mod parser;

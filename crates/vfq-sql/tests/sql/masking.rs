@@ -238,6 +238,10 @@ fn ordinary_tables_mask_only_the_small_group() {
         "SUM(CASE WHEN k = 1 THEN n ELSE 0 END)",
         "SUM(paid) / SUM(n)",
         "AVG(old / n)",
+        "AVG(ROUND(100.0 * young / n, 1))",
+        "STDDEV(old / NULLIF(n, 0))",
+        "PERCENTILE_CONT(0.9) WITHIN GROUP (ORDER BY old / NULLIF(n, 0))",
+        "SUM(COALESCE(paid, 0))",
     ] {
         let counts = owner.list_masking_counts(&format!("SELECT {output} FROM {BY_GROUP}"));
         assert!(counts[0] >= 11, "{output}: {counts:?}");
@@ -329,19 +333,22 @@ fn mask_hides_which_count_a_small_group_has() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a test masks another group")]
-fn known_issue_test_of_a_small_group_masks_no_other_outer_group() {
+fn test_of_a_small_group_masks_no_other_outer_group() {
     let owner = Owner::new([(20, 100); 30].into_iter().chain([(40, 100); 3]));
-    let counts = owner.list_masking_counts(
-        "SELECT SUM(n) FROM (SELECT age, COUNT(*) AS n FROM records GROUP BY age) t \
-         WHERE n > 1 GROUP BY age ORDER BY age",
-    );
-    assert_eq!(counts[0], 30, "known issue: a test masks another group");
+    let groups = "SELECT age, COUNT(*) AS n FROM records GROUP BY age";
+    for (sql, expected) in [
+        (format!("SELECT SUM(n) FROM ({groups}) t WHERE n > 1 GROUP BY age"), &[30, 3][..]),
+        (format!("SELECT SUM(n) FROM ({groups} HAVING n > 5) t GROUP BY age"), &[30]),
+        (format!("SELECT SUM(n) OVER (PARTITION BY age) FROM ({groups}) t WHERE n > 5"), &[30]),
+        (format!("SELECT SUM(n) FROM ({groups} HAVING n > 1) t WHERE age = 20"), &[30]),
+        (format!("SELECT SUM(n) FROM ({groups}) t WHERE n > 5 GROUP BY age > 0"), &[6]),
+    ] {
+        assert_eq!(owner.list_masking_counts(&sql), expected, "{sql}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: an outer key tests a small count")]
-fn known_issue_mask_hides_a_count_that_an_outer_key_tests() {
+fn mask_hides_a_count_that_an_outer_key_tests() {
     let owner = Owner::new([(20, 100); 30].into_iter().chain([(40, 100); 3]));
     let [wrong_guess, right_guess] = [2, 3].map(|count| {
         let rows = owner.list_masked_rows(&format!(
@@ -350,12 +357,11 @@ fn known_issue_mask_hides_a_count_that_an_outer_key_tests() {
         ));
         rows.iter().filter(|row| !(1..11).contains(&row.selection_count)).count()
     });
-    assert_eq!(wrong_guess, right_guess, "known issue: an outer key tests a small count");
+    assert_eq!(wrong_guess, right_guess);
 }
 
 #[test]
-#[should_panic(expected = "known issue: arithmetic tests a small count")]
-fn known_issue_mask_hides_a_count_that_arithmetic_tests() {
+fn mask_hides_a_count_that_arithmetic_tests() {
     let owner = Owner::new([(20, 100); 30].into_iter().chain([(40, 100); 3]));
     let [wrong_guess, right_guess] = [2, 3].map(|count| {
         let sql = format!(
@@ -364,7 +370,7 @@ fn known_issue_mask_hides_a_count_that_arithmetic_tests() {
         );
         owner.list_masking_counts(&sql)[0] < 11
     });
-    assert_eq!(wrong_guess, right_guess, "known issue: arithmetic tests a small count");
+    assert_eq!(wrong_guess, right_guess);
 }
 
 #[test]
