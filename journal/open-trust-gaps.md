@@ -77,6 +77,8 @@ delay can be removed only by allowing a wrong exclusion, which is worse. The tim
 
 ## The log shows the scan of a fraud proof
 
+This is [fixed](bugs/leader-forges-suspension.md) by the signatures of a quorum. The first attempt lacked them:
+
 Reporting every fraud with `ReportDetachedFraud` was built. The known issue's test then passed, and so did the other 55 tests of
 audits. It was undone, because only the leader would ever see the evidence of a suspension: a session deletes it after the receipt.
 Followers and monitors could check no fraud proof, although the monitor promises to, and nobody could tell a true suspension from one

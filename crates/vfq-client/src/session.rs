@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 use vfq_core::assignment::Routes;
@@ -13,8 +12,9 @@ use vfq_core::encoding::count_encoded_bytes;
 use vfq_core::entry::{Action, Write};
 use vfq_core::keys::SecretKey;
 use vfq_files::{read_secret_key, read_toml};
-use vfq_net::{Link, LinkOptions};
+use vfq_net::{Link, LinkError, LinkOptions};
 use vfq_protocol::limits::EVIDENCE_BYTE_TIME;
+use vfq_protocol::{Request, Response};
 use vfq_replica::REQUEST_LIFETIME_MS;
 use vfq_verify::row_proof::ProofVerifier;
 use vfq_verify::{Trust, VerifiedReceipt, VerifiedState, verify_receipt};
@@ -198,16 +198,7 @@ impl Session {
     ///
     /// After [`QueryError::Unavailable`], the write may still take effect.
     pub async fn submit(&self, write: Write) -> Result<VerifiedReceipt, QueryError> {
-        self.submit_with_evidence(write, Bytes::new()).await
-    }
-
-    /// Like [`Self::submit`], with the detached `evidence` of `write`.
-    pub async fn submit_with_evidence(
-        &self,
-        write: Write,
-        evidence: Bytes,
-    ) -> Result<VerifiedReceipt, QueryError> {
-        let receipt = submit_write(self.synchronizer(), &write, &evidence).await?;
+        let receipt = submit_write(self.synchronizer(), &write).await?;
         let state = self.state();
         self.synchronizer().verify_consistency([state.checkpoint(), receipt.checkpoint()]).await?;
         if receipt.checkpoint().size() > state.tree_size() {
@@ -302,30 +293,41 @@ impl Session {
 
 /// Returns the time for two attempts at an upload that is estimated to take `upload_time`.
 fn compute_upload_timeout(upload_time: Duration) -> Duration {
-    // Only a fraud report is large, and the registry rejects any other request after its lifetime.
+    // Only a fraud proof is large, and the registry rejects a write after its lifetime.
     let max_time = Duration::from_millis(REQUEST_LIFETIME_MS) + 2 * upload_time;
     2 * max_time.min(MAX_UPLOAD_SLOWDOWN * upload_time)
 }
 
-async fn submit_write(
+/// Sends `request`, which can be large, to coordinators until `verify` accepts a response.
+pub(crate) async fn upload_request<T>(
     synchronizer: &Synchronizer,
-    write: &Write,
-    evidence: &Bytes,
-) -> Result<VerifiedReceipt, QueryError> {
+    operation: &str,
+    request: &Request,
+    verify: impl Fn(Response) -> Result<T, QueryError>,
+) -> Result<T, QueryError> {
     synchronizer.check_history()?;
     let table = synchronizer.coordinators.get_table();
-    let upload_time = EVIDENCE_BYTE_TIME * (count_encoded_bytes(write) + evidence.len()) as u32;
+    let upload_time = EVIDENCE_BYTE_TIME * count_encoded_bytes(request) as u32;
     let timeouts = Timeouts {
         hedge_delay: SUBMIT_HEDGE_DELAY + upload_time,
         total: synchronizer.timeout + compute_upload_timeout(upload_time),
         is_exhaustive: false,
     };
-    let attempt = |link: Link| async move {
-        let receipt = link.submit_paced(write.clone(), evidence.clone()).await?;
-        verify_receipt(&synchronizer.trust, write, &receipt)
-            .map_err(|error| QueryError::Unavailable(format!("invalid receipt: {error}")))
+    let verify = &verify;
+    let attempt = |link: Link| async move { verify(link.call_paced(request).await?) };
+    ask_any_coordinator(&table, operation, timeouts, attempt).await
+}
+
+async fn submit_write(
+    synchronizer: &Synchronizer,
+    write: &Write,
+) -> Result<VerifiedReceipt, QueryError> {
+    let verify = |response| match response {
+        Response::Receipt(receipt) => verify_receipt(&synchronizer.trust, write, &receipt)
+            .map_err(|error| QueryError::Unavailable(format!("invalid receipt: {error}"))),
+        _ => Err(LinkError::UnexpectedResponse.into()),
     };
-    ask_any_coordinator(&table, "no receipt", timeouts, attempt).await
+    upload_request(synchronizer, "no receipt", &Request::Submit(write.clone().into()), verify).await
 }
 
 async fn sync_periodically(synchronizer: Arc<Synchronizer>, interval: Duration) {

@@ -16,6 +16,7 @@ mod connection;
 mod driver;
 #[cfg(feature = "simulation")]
 mod fault;
+mod fraud;
 pub mod lanes;
 mod leaf_hashes;
 pub mod limits;

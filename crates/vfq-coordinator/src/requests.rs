@@ -21,6 +21,7 @@ use crate::connection::{RequestFuture, RequestHandler};
 use crate::driver::OpenRound;
 #[cfg(feature = "simulation")]
 use crate::fault::Interception;
+use crate::fraud::FraudRelay;
 use crate::leaf_hashes::serve_leaf_hashes;
 use crate::limits::{MAX_MIRROR_AGE, RECORDS_PER_REQUEST, SYNC_TIMEOUT};
 use crate::request_metrics::RequestTimer;
@@ -81,8 +82,7 @@ impl Backend {
 pub struct PeerHandler {
     backend: Arc<Backend>,
     peer: Arc<Peer>,
-    /// The registry verifies evidence in order of arrival, so each peer may queue only one.
-    evidence_lock: Arc<tokio::sync::Mutex<()>>,
+    fraud_relay: Arc<FraudRelay>,
     activity: Arc<ConnectionActivity>,
 }
 
@@ -112,13 +112,13 @@ impl PeerHandler {
         Self {
             backend,
             peer: Arc::new(peer),
-            evidence_lock: Arc::default(),
+            fraud_relay: Arc::default(),
             activity: Arc::default(),
         }
     }
 
     async fn execute_request(self, mut request: Request, responder: Responder) -> RequestResult {
-        let Self { backend, peer, evidence_lock, activity } = &self;
+        let Self { backend, peer, fraud_relay, activity } = &self;
         if !self.is_enrolled() {
             return Err(RequestError::Forbidden);
         }
@@ -169,12 +169,10 @@ impl PeerHandler {
                 Response::Consistency(backend.prove_consistency(old_size, new_size).await?)
             }
             (request @ Request::Submit(_), _) => backend.submit_write(request).await?,
-            (request @ Request::SubmitWithEvidence(..), _) => {
-                let _guard = evidence_lock.try_lock().map_err(|_| {
-                    RequestError::Overloaded("earlier evidence is still being verified".into())
-                })?;
-                backend.submit_write(request).await?
-            }
+            (
+                Request::VerifyFraud(subject, evidence),
+                Principal::Analyst(_) | Principal::Steward,
+            ) => fraud_relay.collect_signatures(backend, *subject, evidence).await?,
             (Request::JoinRound { request, known_size }, Principal::Analyst(analyst))
                 if request.body.analyst == analyst =>
             {

@@ -61,11 +61,7 @@ pub fn build_writes() -> Vec<Write> {
         registry.build_rotation(1, std::slice::from_ref(&steward), 2),
         Write::EnrollMember(Signed::sign(new_member, network, &steward)),
         Write::EnrollOwner(Signed::sign(new_owner, network, &steward)),
-        Write::sign_request(
-            Action::ReportDetachedFraud(registry.build_subject(OWNER)),
-            catalog,
-            &analyst,
-        ),
+        Write::sign_request(registry.build_fraud_report(OWNER), catalog, &analyst),
         Write::sign_request(
             Action::SetRetractionQuota { owner: OWNER, row_count: Some(7) },
             catalog,

@@ -31,9 +31,6 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
 /// The delay after as many failures as there are nodes.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
-/// The time to transfer and to verify one byte of detached evidence.
-const VERIFICATION_BYTE_TIME: Duration = Duration::from_micros(1);
-const EVIDENCE_PART_BYTES: usize = 512 << 10;
 /// The time without a checkpoint after which the nodes are asked for their key sets. A registry signs
 /// one every second.
 const KEY_SET_POLL_DELAY: Duration = Duration::from_millis(1_500);
@@ -204,18 +201,7 @@ impl RegistryClient {
         let links = self.links();
         let node_count = links.len();
         let find_index = |leader: &Link| links.iter().position(|link| link == leader);
-        let evidence_time = match &request {
-            Request::SubmitWithEvidence(_, evidence) => {
-                VERIFICATION_BYTE_TIME * evidence.len() as u32
-            }
-            _ => Duration::ZERO,
-        };
-        let call_node = async |link: &Link| match evidence_time.is_zero() {
-            true => link.call(request.clone()).await,
-            false => link.call_in_parts(&request, EVIDENCE_PART_BYTES).await,
-        };
-        let hedge_delay = HEDGE_DELAY + evidence_time;
-        let mut attempts = HedgedAttempts::new(hedge_delay, REQUEST_TIMEOUT + 2 * evidence_time);
+        let mut attempts = HedgedAttempts::new(HEDGE_DELAY, REQUEST_TIMEOUT);
         let needs_leader =
             !matches!(request, Request::ProveConsistency { .. } | Request::GetAttestations(_));
         let mut successes = self.last_leader.subscribe();
@@ -226,14 +212,13 @@ impl RegistryClient {
         let mut failure_count = 0;
         let mut last_error = None;
         loop {
-            // A request with evidence would hold the lock for as long as the leader verifies it.
-            let may_search = !needs_leader || !evidence_time.is_zero() || search_guard.is_some();
+            let may_search = !needs_leader || search_guard.is_some();
             let is_blocked = is_due && !may_search && selector.known_leader_index.is_none();
             if is_due && !is_blocked {
                 if let Some(index) = selector.select_node(attempts.pending_peers()) {
-                    attempts.start_attempt(index, call_node(&links[index]));
+                    attempts.start_attempt(index, links[index].call(request.clone()));
                 }
-                attempts.reset_hedge_timer(hedge_delay);
+                attempts.reset_hedge_timer(HEDGE_DELAY);
                 is_due = false;
             }
             let event = tokio::select! {

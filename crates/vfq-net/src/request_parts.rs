@@ -4,11 +4,8 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tokio::time::{Instant, sleep_until};
 use vfq_core::encoding::{decode, encode};
-use vfq_core::entry::Write;
-use vfq_core::sync::Receipt;
 
 use crate::{Link, LinkError};
 use vfq_protocol::limits::{MAX_EVIDENCE_BYTES, SERVER_IDLE_TIMEOUT};
@@ -19,7 +16,7 @@ const MAX_BUFFERED_BYTES: usize = 2 * MAX_EVIDENCE_BYTES + (4 << 20);
 const MAX_INCOMPLETE_REQUESTS: usize = 64;
 /// The size of the parts of an [`UploadQueue`].
 pub(crate) const UPLOAD_PART_BYTES: usize = 16 << 10;
-/// The sizes of the parts of [`Link::submit_paced`]. The least takes 130 ms at 128 kbit/s.
+/// The sizes of the parts of [`Link::call_paced`]. The least takes 130 ms at 128 kbit/s.
 const PACED_PART_BYTES: RangeInclusive<usize> = 2 << 10..=1 << 20;
 /// The time for which such a part may occupy the link, beyond the shortest round trip.
 const MAX_PACED_PART_TIME: Duration = Duration::from_millis(100);
@@ -110,13 +107,9 @@ impl Link {
         self.call(Request::Part(remainder)).await
     }
 
-    /// Like [`Self::submit_with_evidence`], but delays other messages only briefly at any link rate.
+    /// Like [`Self::call`], but delays other messages only briefly at any link rate.
     /// Each part has the size that takes [`MAX_PACED_PART_TIME`] at the rate of the previous one.
-    pub async fn submit_paced(&self, write: Write, evidence: Bytes) -> Result<Receipt, LinkError> {
-        let request = match evidence.is_empty() {
-            true => Request::Submit(write.into()),
-            false => Request::SubmitWithEvidence(write.into(), evidence),
-        };
+    pub async fn call_paced(&self, request: &Request) -> Result<Response, LinkError> {
         let (min_bytes, max_bytes) = PACED_PART_BYTES.into_inner();
         let mut min_round_trip = Duration::MAX;
         let resize_part = |part_bytes: usize, round_trip: Duration| {
@@ -124,10 +117,7 @@ impl Link {
             let factor = MAX_PACED_PART_TIME.div_duration_f64(round_trip - min_round_trip).min(2.0);
             ((part_bytes as f64 * factor) as usize).clamp(min_bytes, max_bytes)
         };
-        match self.send_parts(&request, min_bytes, resize_part).await? {
-            Response::Receipt(receipt) => Ok(*receipt),
-            _ => Err(LinkError::UnexpectedResponse),
-        }
+        self.send_parts(request, min_bytes, resize_part).await
     }
 
     /// `resize_part` maps the size and the round-trip time of a part to the size of the next.

@@ -9,15 +9,12 @@ use futures::StreamExt;
 use futures::future::{BoxFuture, join_all};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 use vfq_core::encoding::encode;
-use vfq_core::entry::Write;
 use vfq_core::hash::Hash;
-use vfq_core::ids::{NetworkId, OwnerId};
 use vfq_core::keys::SecretKey;
 use vfq_core::round::{Lane, LaneId, RoundId};
-use vfq_core::schema::{Attribute, ValueType};
 use vfq_net::frame::{FrameError, FrameReader, FrameWriter};
 use vfq_net::{
     ConnectError, Connection, Endpoint, LaneService, Link, LinkError, LinkOptions, LinkShape,
@@ -252,40 +249,6 @@ async fn one_request_searches_for_the_leader_while_the_others_wait() {
     }
     // Each of the others asks the previous leader once, and then the new one.
     assert_eq!(attempt_counts.borrow().iter().filter(|&&count| count > 2).count(), 1);
-}
-
-#[tokio::test]
-async fn request_with_evidence_does_not_block_the_search_for_the_leader() {
-    let (mut listener, endpoint) = start_listener();
-    let (attempt_counts, verification) = (RefCell::new([0; 2]), Notify::new());
-    // Each request is refused once. The node then verifies the evidence indefinitely.
-    let handle_request = |request, _| {
-        let has_evidence = !matches!(request, Request::SealNonces(_));
-        let count = &mut attempt_counts.borrow_mut()[usize::from(has_evidence)];
-        *count += 1;
-        let (is_leader, verification) = (*count > 1, &verification);
-        async move {
-            if is_leader && has_evidence {
-                verification.notify_one();
-                std::future::pending::<()>().await;
-            }
-            is_leader.then_some(Response::Done).ok_or(RequestError::NotLeader { leader: None })
-        }
-    };
-    let client = RegistryClient::new(&[endpoint], &build_key(CLIENT));
-    let attribute = Attribute::new("smoker", ValueType::Boolean);
-    let write =
-        Write::sign_announcement(OwnerId(0), attribute, NetworkId(Hash::ZERO), &build_key(CLIENT));
-    let submission = Request::SubmitWithEvidence(write.into(), vec![0; 30 << 20].into());
-    let seal_nonces = async {
-        verification.notified().await;
-        client.call(Request::SealNonces(Hash::ZERO)).await
-    };
-    tokio::select! {
-        result = seal_nonces => assert!(result.is_ok(), "{result:?}"),
-        result = client.call(submission) => panic!("{result:?}"),
-        error = async { serve_requests(listener.accept().await.0, handle_request).await } => panic!("{error}"),
-    }
 }
 
 /// Evaluates a lane until `is_released` is set, or until the deadline.

@@ -16,8 +16,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vfq_core::attestation::AttestationProofs;
-use vfq_core::checkpoint::{RegistryKeySet, SignedCheckpoint};
-use vfq_core::entry::{MemberEnrollment, Write};
+use vfq_core::checkpoint::{NodeSignature, RegistryKeySet, SignedCheckpoint};
+use vfq_core::entry::{EvidenceSubject, MemberEnrollment, Write};
 use vfq_core::hash::Hash;
 use vfq_core::ids::{OwnerId, PinId};
 use vfq_core::keys::{PublicKey, Signed};
@@ -89,8 +89,9 @@ pub enum Request {
     Sync(SyncRequest),
     /// To a coordinator or the registry's leader. The result is [`Response::Receipt`].
     Submit(Box<Write>),
-    /// Like [`Self::Submit`], for a write with its detached evidence.
-    SubmitWithEvidence(Box<Write>, Bytes),
+    /// To any registry node: verify this encoded fraud proof, and sign its report. A coordinator
+    /// asks all nodes. The result is [`Response::FraudSignatures`].
+    VerifyFraud(Box<EvidenceSubject>, Bytes),
     /// Part of another request. The result is [`Response::Done`], or after the last part that of
     /// the whole request.
     Part(RequestPart),
@@ -258,6 +259,8 @@ pub enum Response {
     },
     /// The latest key set that the node knows, which may not be logged.
     KeySet(Box<Signed<RegistryKeySet>>),
+    /// The signature of one registry node, or from a coordinator those of a quorum.
+    FraudSignatures(Vec<NodeSignature>),
 }
 
 /// A server's reason for not completing a request. It carries no proof, so a caller that must not

@@ -10,7 +10,7 @@ pub const REPLY_PART_BYTES: usize = 32 << 10;
 pub const LARGE_REPLY_BYTES: usize = 128 << 10;
 /// The time after its arrival from which an owner may abandon a lane.
 pub const LANE_TIMEOUT: Duration = Duration::from_secs(5);
-/// The largest detached evidence of a write.
+/// The largest fraud proof.
 pub const MAX_EVIDENCE_BYTES: usize = 68 << 20;
 /// The time that a party allows for uploading one byte of it: 1 Mbit/s.
 pub const EVIDENCE_BYTE_TIME: Duration = Duration::from_micros(8);

@@ -13,7 +13,7 @@ use vfq_row_proof::verify_transition;
 use vfq_verify::Trust;
 use vfq_verify::fraud::{EvidenceError, FraudProof};
 
-use crate::{Rejection, Replica};
+use crate::Rejection;
 
 /// Verifies the signature of `write` and any evidence that it carries.
 pub fn authenticate_write(state: &RegistryState, write: &Write) -> Result<(), Rejection> {
@@ -22,7 +22,7 @@ pub fn authenticate_write(state: &RegistryState, write: &Write) -> Result<(), Re
     verify_evidence(state, write)
 }
 
-/// Verifies the proofs in a root update, a fraud report or an old challenge answer.
+/// Verifies the proofs in a root update, or in an old fraud report or challenge answer.
 ///
 /// A caller that checks signatures with `Write::queue_signature` must also call this.
 pub fn verify_evidence(state: &RegistryState, write: &Write) -> Result<(), Rejection> {
@@ -46,29 +46,6 @@ pub fn verify_evidence(state: &RegistryState, write: &Write) -> Result<(), Rejec
     }
 }
 
-/// Verifies the `evidence` of a `write` for which `Write::needs_detached_evidence` holds.
-pub fn verify_detached_evidence(
-    state: &Replica,
-    write: &Write,
-    evidence: &[u8],
-) -> Result<(), Rejection> {
-    // Evidence costs much more to verify than the signature and the admission rules.
-    authenticate_write(state, write)?;
-    let is_logged = state.clone().apply_write(write)?.leaves.is_empty();
-    // A retry only gets the receipt of the write whose evidence was verified.
-    if is_logged && write.needs_detached_evidence() {
-        return Ok(());
-    }
-    let catalog = state.catalog();
-    match write {
-        Write::Request(Signed {
-            body: Request { action: Action::ReportDetachedFraud(subject), .. },
-            ..
-        }) => verify_fraud_proof(catalog, subject, evidence),
-        _ => Err(reject_evidence("the write has no detached evidence")),
-    }
-}
-
 fn verify_row_transition(state: &RegistryState, update: &RootUpdate) -> Result<(), Rejection> {
     let (root, transition) = (&update.root.body, &update.row_transition);
     if root.legacy_views.is_none() && root.row_count > 0 && root.counters.page_count == 0 {
@@ -83,7 +60,8 @@ fn verify_row_transition(state: &RegistryState, update: &RootUpdate) -> Result<(
     verify_transition(state.network(), root, transition).map_err(reject_evidence)
 }
 
-fn verify_fraud_proof(
+/// Verifies that `evidence` is an encoded fraud proof about `subject`.
+pub fn verify_fraud_proof(
     catalog: &Catalog,
     subject: &EvidenceSubject,
     evidence: &[u8],

@@ -1,6 +1,7 @@
 //! The admission rules for fraud reports.
 
-use vfq_core::entry::EvidenceSubject;
+use vfq_core::checkpoint::NodeSignature;
+use vfq_core::entry::{EvidenceSubject, FraudReport};
 use vfq_core::ids::ViewId;
 use vfq_core::state::{Challenges, OwnerRecord, Suspension};
 
@@ -10,6 +11,20 @@ use crate::owner_rules::{authorize_owner, check_not_suspended};
 use crate::{Rejection, Replica};
 
 impl Replica {
+    pub(crate) fn admit_fraud_report(
+        &mut self,
+        report: &FraudReport,
+        signatures: &[NodeSignature],
+    ) -> Result<(), Rejection> {
+        self.check_subject(&report.subject)?;
+        if !report.is_signed_by_quorum(self.catalog(), signatures) {
+            return Err(Rejection::InvalidEvidence(
+                "a quorum of registry nodes has not signed the fraud report".into(),
+            ));
+        }
+        self.suspend_owner(&report.subject)
+    }
+
     pub(crate) fn suspend_owner(
         &mut self,
         subject: &EvidenceSubject<impl AsRef<[ViewId]>>,

@@ -49,7 +49,7 @@ use self::replaced_keys::ReplacedKeys;
 use self::request_rules::RecentRequests;
 use self::round_rules::{OpenRounds, require_rounds};
 
-pub use self::authentication::{authenticate_write, verify_detached_evidence, verify_evidence};
+pub use self::authentication::{authenticate_write, verify_evidence, verify_fraud_proof};
 pub use self::catalog_rules::MAX_ATTRIBUTES;
 pub use self::certification_rules::MAX_REPORT_BYTES;
 pub use self::enrollment_rules::MAX_ADDRESS_BYTES;

@@ -99,7 +99,15 @@ impl Replica {
     }
 
     fn apply_action(&mut self, author: PublicKey, action: &Action) -> Result<(), Rejection> {
-        // Only the actions of version 1 end with their version.
+        if matches!(action, Action::ReportFraud { .. } | Action::ReportDetachedFraud(_))
+            && self.catalog().format_version() >= FormatVersion::V5
+        {
+            return Err(Rejection::Malformed(
+                "from format version 5 on, a fraud report needs the signatures of registry nodes"
+                    .into(),
+            ));
+        }
+        // The actions of version 1 also end with their version.
         if let Some(required) = get_required_version(action)
             && (required == FormatVersion::V1 || self.catalog().format_version() < required)
         {
@@ -147,6 +155,9 @@ impl Replica {
             Action::ReportFraud { subject, .. } | Action::ReportDetachedFraud(subject) => {
                 self.suspend_owner(subject)?
             }
+            Action::ReportVerifiedFraud(report, signatures) => {
+                self.admit_fraud_report(report, signatures)?
+            }
         }
         Ok(())
     }
@@ -169,7 +180,9 @@ fn get_required_version(action: &Action) -> Option<FormatVersion> {
         | Action::ListReplacedKeys(_)
         | Action::WaivePeriod { .. }
         | Action::CreatePin { .. } => Some(FormatVersion::V4),
-        Action::SetCoordinatorsPerOwner(_) => Some(FormatVersion::V5),
+        Action::SetCoordinatorsPerOwner(_) | Action::ReportVerifiedFraud(..) => {
+            Some(FormatVersion::V5)
+        }
         _ => None,
     }
 }
@@ -211,6 +224,7 @@ fn requires_steward(action: &Action) -> bool {
         | Action::ReportFraudV1 { .. }
         | Action::Challenge(_)
         | Action::ReportFraud { .. }
-        | Action::ReportDetachedFraud(_) => false,
+        | Action::ReportDetachedFraud(_)
+        | Action::ReportVerifiedFraud(..) => false,
     }
 }

@@ -12,8 +12,8 @@ use vfq_core::checkpoint::{
     Checkpoint, NodeSignature, RegistryKeySet, Rotation, SignedCheckpoint, VerifierKey,
 };
 use vfq_core::entry::{
-    Action, EvidenceSubject, Genesis, MemberEnrollment, OwnerEnrollment, Role, RootUpdate,
-    RowTransition, Write,
+    Action, EvidenceSubject, FraudReport, Genesis, MemberEnrollment, OwnerEnrollment, Role,
+    RootUpdate, RowTransition, Write,
 };
 use vfq_core::format_version::FormatVersion;
 use vfq_core::hash::{Hash, hash_value};
@@ -300,7 +300,21 @@ impl TestRegistry {
 
     /// Returns a report without evidence, which only this registry admits, from any analyst.
     pub fn build_fraud_report(&self, owner: OwnerId) -> Action {
-        Action::ReportFraud { subject: self.build_subject(owner), evidence: vec![0].into() }
+        let (subject, evidence, catalog) =
+            (self.build_subject(owner), vec![0].into(), self.state.catalog());
+        if catalog.format_version() < FormatVersion::V5 {
+            return Action::ReportFraud { subject, evidence };
+        }
+        let report = FraudReport::new(subject, &evidence);
+        let signatures = self.sign_fraud_report(&report);
+        Action::ReportVerifiedFraud(report, signatures)
+    }
+
+    /// Returns the signatures of a quorum of nodes, which check no evidence.
+    pub fn sign_fraud_report(&self, report: &FraudReport) -> Vec<NodeSignature> {
+        let catalog = self.state.catalog();
+        let signatures = self.node_keys.iter().filter_map(|key| report.sign(catalog, key));
+        signatures.take(catalog.key_set().body.quorum_size()).collect()
     }
 
     /// Flags `owner` as `certificate_overdue`, and seals. The log no longer replays.

@@ -6,10 +6,11 @@ mod unreported_fraud;
 
 use std::sync::Arc;
 
-use vfq_core::encoding::{count_encoded_bytes, encode};
-use vfq_core::entry::{Action, MAX_WRITE_BYTES, Write};
+use vfq_core::encoding::encode;
+use vfq_core::entry::{Action, FraudReport};
 use vfq_core::row_scan::RowScan;
 use vfq_protocol::row_proofs::Priority;
+use vfq_protocol::{Request, Response};
 use vfq_verify::VerifiedState;
 use vfq_verify::answer::MissingProofs;
 use vfq_verify::fraud::{Claim, Contradiction, FraudProof, VerifiedClaim};
@@ -21,10 +22,8 @@ pub(crate) use self::unreported_fraud::UnreportedFraud;
 use self::unreported_fraud::log_finding;
 use crate::clock::measure_cpu_time;
 use crate::row_proofs::{FetchedProofs, ProofFetch};
+use crate::session::upload_request;
 use crate::{AnswerStats, QueryError, Session};
-
-/// The largest fraud proof whose report fits a write.
-const MAX_FRAUD_PROOF_BYTES: usize = MAX_WRITE_BYTES - 1_024;
 
 /// What the check of some claims of one owner has found.
 #[derive(Debug)]
@@ -52,13 +51,21 @@ pub enum Finding {
 impl Session {
     /// Has the registry suspend the owner that `proof` is against, and returns the log index.
     pub async fn report_fraud(&self, proof: &FraudProof) -> Result<u64, QueryError> {
-        if count_encoded_bytes(proof) <= MAX_FRAUD_PROOF_BYTES {
-            return Ok(self.submit_action(proof.to_action()).await?.index());
-        }
         let state = self.get_recent_timed_state().await?.state;
-        let action = Action::ReportDetachedFraud(proof.to_subject());
-        let write = Write::sign_request(action, state.catalog(), self.key());
-        Ok(self.submit_with_evidence(write, encode(proof).into()).await?.index())
+        let evidence = encode(proof).into();
+        let report = FraudReport::new(proof.to_subject(), &evidence);
+        let verify = |response| match response {
+            Response::FraudSignatures(signatures)
+                if report.is_signed_by_quorum(state.catalog(), &signatures) =>
+            {
+                Ok(signatures)
+            }
+            _ => Err(QueryError::Unavailable("invalid signatures of a fraud report".into())),
+        };
+        let request = Request::VerifyFraud(report.subject.clone().into(), evidence);
+        let operation = "no verification of the fraud proof";
+        let signatures = upload_request(self.synchronizer(), operation, &request, verify).await?;
+        Ok(self.submit_action(Action::ReportVerifiedFraud(report, signatures)).await?.index())
     }
 
     /// Asks for a row proof of `claims`, which one owner has made at its root in `state`.

@@ -101,8 +101,7 @@ async fn excludes_a_suspended_owner_and_finds_it_in_an_earlier_answer() {
     let earlier = session.query(COUNT_ALL, &require_coverage(1.0)).await.unwrap();
     assert_eq!(earlier.list_discredited_owners(&session.state()), []);
 
-    let subject = network.lock().registry.build_subject(OwnerId(4));
-    let report = Action::ReportFraud { subject, evidence: Default::default() };
+    let report = network.lock().registry.build_fraud_report(OwnerId(4));
     let entry_index = session.submit_action(report).await.unwrap().index();
     let later = session.query(COUNT_ALL, &require_coverage(0.9)).await.unwrap();
     assert_eq!(list_exclusions(&later), ["4 suspended"]);

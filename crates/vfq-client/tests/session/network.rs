@@ -17,6 +17,7 @@ use vfq_client::{
 use vfq_core::base_schema::{
     AGE, DAYS_SUPPLY, DIAGNOSIS_CODE, SERVICE_DATE, SEX, build_base_schema,
 };
+use vfq_core::entry::FraudReport;
 use vfq_core::entry::{Limits, Role};
 use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::keys::{Signable, Signed};
@@ -38,6 +39,7 @@ use vfq_protocol::row_proofs::{
 };
 use vfq_protocol::{Request, RequestError, Response, SyncRequest};
 use vfq_replica::testing::{ORIGIN, TestRegistry, build_genesis, derive_key};
+use vfq_replica::verify_fraud_proof;
 use vfq_row_proof::{
     BlindingKey, CommittedRows, EncodedSegment, Layout, Lists, Objective, RootContext,
     encode_segment,
@@ -482,6 +484,13 @@ fn handle_request(
                 responder.send(Response::RowProof(target.owner, outcome));
             }
             is_finished.then_some(Ok(Response::Done))
+        }
+        (_, Request::VerifyFraud(subject, evidence)) => {
+            let (registry, report) = (&backend.registry, FraudReport::new(*subject, &evidence));
+            let catalog = registry.state().catalog();
+            let result = verify_fraud_proof(catalog, &report.subject, &evidence);
+            let signatures = result.map(|()| registry.sign_fraud_report(&report));
+            Some(signatures.map(Response::FraudSignatures).map_err(RequestError::Rejected))
         }
         (_, Request::ProveConsistency { old_size, new_size }) => {
             let proof = PrefixProof::build(backend.registry.log(), old_size, new_size);

@@ -3,11 +3,13 @@
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::checkpoint::NodeSignature;
 use crate::format_version::Flagged;
-use crate::hash::Hash;
+use crate::hash::{Hash, hash_value};
 use crate::ids::{OwnerId, ViewId};
-use crate::keys::{PublicKey, Signable, Signed};
+use crate::keys::{PublicKey, SecretKey, Signable, Signed};
 use crate::root::OwnerRoot;
+use crate::state::Catalog;
 
 /// The facts of some evidence that must still hold when its write is applied.
 ///
@@ -38,6 +40,48 @@ impl<'de, Views: Deserialize<'de>> Deserialize<'de> for EvidenceSubject<Views> {
         let (owner, Flagged(reset_count, signing_key), views, key_set_sequence) =
             Deserialize::deserialize(deserializer)?;
         Ok(Self { owner, reset_count, signing_key, views, key_set_sequence })
+    }
+}
+
+/// What a registry node signs after it has verified a fraud proof.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FraudReport {
+    /// What the proof is about.
+    pub subject: EvidenceSubject,
+    /// The digest of the encoded proof. The salt of its claim hides the scan and the cells.
+    pub evidence_digest: Hash,
+}
+
+impl Signable for FraudReport {
+    const DOMAIN: &'static str = "vfq/fraud-report/v1";
+}
+
+impl FraudReport {
+    /// Returns the report of `evidence`, an encoded `vfq_verify::fraud::FraudProof`.
+    pub fn new(subject: EvidenceSubject, evidence: &Bytes) -> Self {
+        Self { subject, evidence_digest: hash_value("vfq/fraud-proof/v1", evidence) }
+    }
+
+    /// Returns the signature of `key`, unless that is no voter of the network of `catalog`.
+    pub fn sign(&self, catalog: &Catalog, key: &SecretKey) -> Option<NodeSignature> {
+        let key_index = catalog.key_set().body.find_key(&key.public_key())?;
+        let signature = key.sign_bytes(&self.compute_digest(catalog.network()).0);
+        Some(NodeSignature { key_index, signature })
+    }
+
+    /// Returns whether `signature` is that of a voter in `catalog`.
+    pub fn is_signed_by_voter(&self, catalog: &Catalog, signature: &NodeSignature) -> bool {
+        let digest = self.compute_digest(catalog.network());
+        let key = catalog.key_set().body.keys.get(usize::from(signature.key_index));
+        key.is_some_and(|key| key.public_key.verify_bytes(&digest.0, &signature.signature).is_ok())
+    }
+
+    /// Returns whether `signatures` are exactly a quorum of the voters in `catalog`, by ascending
+    /// `key_index`.
+    pub fn is_signed_by_quorum(&self, catalog: &Catalog, signatures: &[NodeSignature]) -> bool {
+        signatures.len() == catalog.key_set().body.quorum_size()
+            && signatures.is_sorted_by(|left, right| left.key_index < right.key_index)
+            && signatures.iter().all(|signature| self.is_signed_by_voter(catalog, signature))
     }
 }
 

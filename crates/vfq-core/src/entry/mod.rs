@@ -16,7 +16,9 @@ use crate::hash::Hash;
 use crate::keys::Signed;
 use crate::round::{LoggedBlocks, ResultRoots};
 pub use enrollment::{MemberEnrollment, OwnerEnrollment, Role};
-pub use evidence::{ChallengeAnswer, ChallengeAnswerV1, ChallengeRequest, EvidenceSubject};
+pub use evidence::{
+    ChallengeAnswer, ChallengeAnswerV1, ChallengeRequest, EvidenceSubject, FraudReport,
+};
 pub use genesis::{DisclosureLimit, Genesis, Limits};
 pub use restoration::OwnerRestoration;
 pub use write::{Action, Announcement, Request, RootUpdate, RowTransition, Write};

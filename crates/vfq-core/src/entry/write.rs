@@ -7,11 +7,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ChallengeAnswer, ChallengeAnswerV1, ChallengeRequest, Entry, EvidenceSubject, MemberEnrollment,
-    OwnerEnrollment, OwnerRestoration,
+    ChallengeAnswer, ChallengeAnswerV1, ChallengeRequest, Entry, EvidenceSubject, FraudReport,
+    MemberEnrollment, OwnerEnrollment, OwnerRestoration,
 };
 use crate::attestation::{Attestation, OverdueReport, PeriodNumber};
-use crate::checkpoint::RegistryKeySet;
+use crate::checkpoint::{NodeSignature, RegistryKeySet};
 use crate::format_version::{Extended, Extensible, FormatVersion};
 use crate::hash::Hash;
 use crate::ids::{AttributeId, NetworkId, OwnerId, PinId, ViewId};
@@ -92,7 +92,8 @@ pub struct Announcement {
 }
 
 /// An action with its author. It expires after `REQUEST_LIFETIME_MS`, which bounds the time
-/// for which the registry must remember it to detect a replay. A fraud report does not expire.
+/// for which the registry must remember it to detect a replay. In format version 4, a fraud report
+/// does not expire.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
     /// The key of an analyst or of the steward, or for [`Action::DropPin`] of an owner.
@@ -148,7 +149,7 @@ pub enum Action {
     Upgrade(FormatVersion),
     /// Format versions 2 and 3 only: requires an owner to prove one of its claims, or be excluded.
     Challenge(ChallengeRequest),
-    /// Suspends an owner that has contradicted one of its claims.
+    /// Format versions 2 to 4 only: suspends an owner that has contradicted one of its claims.
     ReportFraud {
         /// What `evidence` is about.
         subject: EvidenceSubject,
@@ -158,7 +159,7 @@ pub enum Action {
     /// Steward only: removes announced attributes from statements, removes their views, and frees
     /// their names.
     RetireAttributes(Vec<AttributeId>),
-    /// From format version 3 on: like [`Self::ReportFraud`], for a fraud proof that exceeds a write.
+    /// Format versions 3 and 4 only: like [`Self::ReportFraud`], for a fraud proof that exceeds a write.
     ReportDetachedFraud(EvidenceSubject),
     /// Steward only, from format version 3 on: defines a lost attribute under its identifier.
     RestoreAttribute(AttributeId, Attribute),
@@ -196,6 +197,8 @@ pub enum Action {
     DropPin(PinId),
     /// Steward only, from format version 5 on: gives each owner two or three coordinators.
     SetCoordinatorsPerOwner(u8),
+    /// From format version 5 on: suspends an owner whose fraud a quorum of registry nodes has signed.
+    ReportVerifiedFraud(FraudReport, Vec<NodeSignature>),
 }
 
 impl Write {
@@ -263,7 +266,8 @@ impl Write {
         }
     }
 
-    /// Returns whether the registry admits the write only with evidence that it does not log.
+    /// Returns whether the write is of an earlier format version, in which only the leader saw its
+    /// evidence. No node accepts such a write, but old logs hold them.
     pub fn needs_detached_evidence(&self) -> bool {
         match self {
             Self::Request(request) => {

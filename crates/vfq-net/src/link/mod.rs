@@ -13,7 +13,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
-use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -33,7 +32,6 @@ use crate::shape::LinkShape;
 use vfq_protocol::limits::{MAX_OPEN_REQUESTS, MAX_UNREAD_BYTES};
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::rounds::LaneRequest;
-use vfq_protocol::row_proofs::PART_BYTES;
 use vfq_protocol::{Request, RequestError, RequestId, Response, SyncRequest};
 
 /// Answers the requests for lanes that arrive on an owner's link.
@@ -248,22 +246,7 @@ impl Link {
 
     /// Submits `write` and returns its receipt.
     pub async fn submit(&self, write: Write) -> Result<Receipt, LinkError> {
-        self.submit_with_evidence(write, Bytes::new()).await
-    }
-
-    /// Like [`Self::submit`], with the detached `evidence` of `write`, which can be empty.
-    pub async fn submit_with_evidence(
-        &self,
-        write: Write,
-        evidence: Bytes,
-    ) -> Result<Receipt, LinkError> {
-        let response = if evidence.is_empty() {
-            self.call(Request::Submit(write.into())).await
-        } else {
-            self.call_in_parts(&Request::SubmitWithEvidence(write.into(), evidence), PART_BYTES)
-                .await
-        };
-        match response? {
+        match self.call(Request::Submit(write.into())).await? {
             Response::Receipt(receipt) => Ok(*receipt),
             _ => Err(LinkError::UnexpectedResponse),
         }

@@ -96,11 +96,8 @@ impl Network {
         network.enroll_again(ROTATED_OWNER, |enrollment| {
             enrollment.public_key = derive_key("rotated", 0).public_key();
         });
-        let subject = network.registry.build_subject(SUSPENDED_OWNER);
-        for action in [
-            Action::ResetOwner(RESET_OWNER),
-            Action::ReportFraud { subject, evidence: vec![0].into() },
-        ] {
+        let report = network.registry.build_fraud_report(SUSPENDED_OWNER);
+        for action in [Action::ResetOwner(RESET_OWNER), report] {
             network.registry.submit_action(action, &steward).unwrap();
         }
         network.registry.advance_clock(120_000);

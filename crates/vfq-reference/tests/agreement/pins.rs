@@ -43,8 +43,8 @@ fn logged_events_exclude_owners_and_later_roots_do_not() {
     assert_eq!(actual.statements, expected.statements);
 
     network.enroll_again(OwnerId(2), |owner| owner.is_revoked = true);
-    let subject = network.registry.build_subject(OwnerId(6));
-    submit_action(&mut network, Action::ReportFraud { subject, evidence: vec![0].into() });
+    let report = network.registry.build_fraud_report(OwnerId(6));
+    submit_action(&mut network, report);
     [4, 6].into_iter().for_each(|id| submit_action(&mut network, Action::ResetOwner(OwnerId(id))));
     network.registry.submit_action(Action::DropPin(PIN), &derive_key("owner", 7)).unwrap();
     let mut saved = move_to_checkpoint(&saved, &network);

@@ -10,13 +10,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
-use vfq_core::encoding::{count_encoded_bytes, encode};
+use vfq_core::encoding::encode;
 use vfq_core::entry::{MAX_WRITE_BYTES, Write};
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::SignatureBatch;
 use vfq_core::state::Principal;
 use vfq_protocol::RequestError;
-use vfq_protocol::limits::MAX_EVIDENCE_BYTES;
 use vfq_replica::{Rejection, Replica, authenticate_write, verify_evidence};
 
 use super::driver::{DriverHandle, Input};
@@ -56,10 +55,6 @@ pub(super) struct Authenticator {
     free_bytes: Arc<Semaphore>,
     /// The quota that all clients share for writes that enlarge the state.
     free_growth_bytes: Arc<Semaphore>,
-    /// The quota for detached evidence that is not yet verified.
-    free_evidence_bytes: Arc<Semaphore>,
-    /// Held from the verification of the client's detached evidence until its write has an outcome.
-    evidence_lock: Arc<Mutex<()>>,
 }
 
 struct QueuedWrite {
@@ -110,24 +105,7 @@ impl Authenticator {
             queue,
             free_growth_bytes,
             free_bytes: Arc::new(Semaphore::new(MAX_QUEUED_SIZE_BYTES)),
-            free_evidence_bytes: Arc::new(Semaphore::new(2 * MAX_EVIDENCE_BYTES)),
-            evidence_lock: Arc::default(),
         }
-    }
-
-    /// Waits for the turn of `write` and its `evidence`, which lasts until the guard is dropped.
-    /// Verification can take minutes, so it does not pass through the queue of all writes.
-    pub async fn acquire_evidence_lock(
-        &self,
-        write: &Write,
-        evidence: &[u8],
-    ) -> Result<impl Send + use<>, RequestError> {
-        let size_bytes = (evidence.len() + count_encoded_bytes(write)) as u32;
-        let permit =
-            self.free_evidence_bytes.clone().try_acquire_many_owned(size_bytes).map_err(|_| {
-                RequestError::Overloaded("too much of this key's evidence is queued".into())
-            })?;
-        Ok((permit, self.evidence_lock.clone().lock_owned().await))
     }
 
     pub fn queue_write(

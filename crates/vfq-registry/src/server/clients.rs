@@ -5,31 +5,27 @@ use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
-use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use metrics::{counter, histogram};
 use tokio::sync::{Mutex, oneshot};
-use tokio::task::{JoinError, JoinSet};
+use tokio::task::JoinSet;
 use vfq_core::entry::Write;
 use vfq_core::hash::Hash;
 use vfq_core::keys::{PublicKey, SecretKey};
 use vfq_core::state::Principal;
 use vfq_core::sync::PrefixProof;
 use vfq_net::{Connection, Listener, Refusal, Responder, serve_requests};
-use vfq_panic::catch_panic;
 use vfq_protocol::certification::AttestationRequest;
 use vfq_protocol::{Request, RequestError, Response};
-use vfq_replica::verify_detached_evidence;
 
 use super::attestations::prove_attestations;
 use super::authentication::Authenticator;
 use super::driver::{DriverHandle, Input};
+use super::fraud::FraudVerifier;
 use super::log_copy::CopyService;
 use super::rounds::{RecentAnswers, RoundService};
-use super::service_state::{
-    RequestResult, build_out_of_service_error, check_leadership, get_leader_log,
-};
+use super::service_state::{RequestResult, build_out_of_service_error, get_leader_log};
 use crate::archive::tile_reader::TileReader;
 use crate::state_machine::SealedLog;
 
@@ -50,6 +46,7 @@ pub(super) fn accept_clients(
     let mut listener = Listener::new(socket, key, move |client_key| {
         authorize_client(&handle, handle.get_latest_log().as_deref(), client_key)
     })?;
+    let fraud_verifier = FraudVerifier::new(key.clone());
     Ok(async move {
         let mut connections = JoinSet::new();
         let (mut authenticators, attestation_lock) = (BTreeMap::new(), Arc::<Mutex<()>>::default());
@@ -57,13 +54,15 @@ pub(super) fn accept_clients(
         loop {
             let (connection, ()) = listener.accept().await;
             while connections.try_join_next().is_some() {}
-            let authenticator = authenticators
-                .entry(connection.peer_key())
-                .or_insert_with(|| authenticator.clone_with_new_quota());
+            let (authenticator, fraud_verifier) =
+                authenticators.entry(connection.peer_key()).or_insert_with(|| {
+                    (authenticator.clone_with_new_quota(), fraud_verifier.clone_with_new_quota())
+                });
             let rounds = RoundService::new(driver.clone(), answers.clone());
             connections.spawn(serve_client(
                 driver.clone(),
                 authenticator.clone(),
+                fraud_verifier.clone(),
                 rounds,
                 attestation_lock.clone(),
                 connection,
@@ -103,6 +102,7 @@ fn is_recovery_key(log: &SealedLog, client_key: &PublicKey) -> bool {
 async fn serve_client(
     driver: DriverHandle,
     authenticator: Authenticator,
+    fraud_verifier: FraudVerifier,
     rounds: RoundService,
     attestation_lock: Arc<Mutex<()>>,
     connection: Connection,
@@ -128,11 +128,11 @@ async fn serve_client(
         }
         Request::LogCopy(bytes) => copies.answer_request(bytes).boxed(),
         Request::Submit(write) if write.needs_detached_evidence() => {
-            ready(Err(RequestError::Invalid("the write needs detached evidence".into()))).boxed()
+            ready(Err(RequestError::Invalid("the write is of an earlier format".into()))).boxed()
         }
         Request::Submit(write) => submit_write(get_leader_log(&driver), &authenticator, *write),
-        Request::SubmitWithEvidence(write, evidence) => {
-            submit_with_evidence(&driver, &authenticator, *write, evidence).boxed()
+        Request::VerifyFraud(subject, evidence) => {
+            fraud_verifier.sign_report(&driver, *subject, evidence).boxed()
         }
         Request::QueueScans(request) => rounds.queue_scans(request).boxed(),
         Request::SubmitBlocks(entry) => rounds.submit_blocks(client_key, entry).boxed(),
@@ -200,35 +200,6 @@ fn submit_write<'a>(
         let outcome = result.as_ref().map_or_else(RequestError::get_label, |_| "ok");
         counter!("vfq_registry_writes_total", "outcome" => outcome).increment(1);
     }))
-}
-
-/// A cancellation ends only the wait for the lock. Otherwise, a write whose verification takes
-/// longer than its client's timeout would be verified again and again, and never be logged.
-async fn submit_with_evidence(
-    driver: &DriverHandle,
-    authenticator: &Authenticator,
-    write: Write,
-    evidence: Bytes,
-) -> RequestResult {
-    check_leadership(driver)?;
-    let guard = authenticator.acquire_evidence_lock(&write, &evidence).await?;
-    // This log has the write that last held the lock, of which `write` can be a retry.
-    let log = get_leader_log(driver)?;
-    let (state, authenticator) = (log.sealed.state.clone(), authenticator.clone());
-    let convert_error = |error: JoinError| RequestError::Unavailable(error.to_string());
-    // The task must not own a `DriverHandle`, which would keep the node from stopping.
-    let submission = tokio::spawn(async move {
-        let _guard = guard;
-        let verification = tokio::task::spawn_blocking(move || {
-            let verify = || verify_detached_evidence(&state, &write, &evidence);
-            let result = catch_panic("a fraud proof", verify);
-            let result = result.map_err(|panic| RequestError::Unavailable(panic.to_string()))?;
-            result.map(|()| write).map_err(RequestError::Rejected)
-        });
-        let write = verification.await.map_err(convert_error)??;
-        submit_write(Ok(log), &authenticator, write).await
-    });
-    submission.await.map_err(convert_error)?
 }
 
 async fn submit_nonce_root(

@@ -4,6 +4,7 @@ mod attestations;
 mod authentication;
 mod clients;
 mod driver;
+mod fraud;
 mod http;
 mod log_copy;
 mod peers;

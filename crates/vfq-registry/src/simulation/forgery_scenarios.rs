@@ -3,7 +3,7 @@
 use raft::eraftpb::{Message, MessageType};
 use tokio::sync::oneshot;
 use vfq_core::encoding::encode;
-use vfq_core::entry::{Action, MAX_NONCE_ROOTS, Write};
+use vfq_core::entry::{Action, FraudReport, MAX_NONCE_ROOTS, Write};
 use vfq_core::format_version::FormatVersion;
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
@@ -53,19 +53,32 @@ fn build_unproved_root(state: &Replica) -> Write {
     registry.sign_usable_root(root, Vec::new(), &derive_key("owner", 0))
 }
 
-/// Builds a fraud report with an analyst's signature, and no evidence.
-fn build_unproved_report(state: &Replica) -> Write {
-    let subject = TestRegistry::new(1).build_subject(OWNER);
-    let action = Action::ReportFraud { subject, evidence: vec![7; 100].into() };
+/// Builds an analyst's fraud report, which the first `signer_count` nodes have signed.
+fn build_report(state: &Replica, signer_count: usize) -> Write {
+    let report = FraudReport::new(TestRegistry::new(1).build_subject(OWNER), &vec![7; 100].into());
+    let keys = (0..signer_count as u32).map(|index| derive_key("registry", index));
+    let signatures = keys.map(|key| report.sign(state.catalog(), &key).unwrap()).collect();
+    let action = Action::ReportVerifiedFraud(report, signatures);
     Write::sign_request(action, state.catalog(), &derive_key("analyst", 0))
 }
 
-/// Makes the leader propose a write without checking it. Returns whether a later checkpoint has it.
+/// Like [`propose_any_write`], for a write that the admission rules accept.
 fn propose_write(node_count: usize, build_write: fn(&Replica) -> Write) -> Result<bool, Violation> {
+    propose_any_write(node_count, |state| {
+        let write = build_write(state);
+        assert!(!state.clone().apply_write(&write).unwrap().leaves.is_empty());
+        write
+    })
+}
+
+/// Makes the leader propose a write without checking it. Returns whether a later checkpoint has it.
+fn propose_any_write(
+    node_count: usize,
+    build_write: impl Fn(&Replica) -> Write,
+) -> Result<bool, Violation> {
     let (mut cluster, leader) = start_idle_cluster(node_count)?;
     let state = get_log(&cluster, leader).sealed.state.clone();
     let write = build_write(&state);
-    assert!(!state.clone().apply_write(&write).unwrap().leaves.is_empty());
     let write =
         AuthenticatedWrite { encoded_write: encode(&write).into(), reply: oneshot::channel().0 };
     cluster.step_node(leader, |node, _| node.submit_write(write))?;
@@ -82,9 +95,22 @@ fn majority_signs_no_write_that_only_the_leader_has_admitted() -> Result<(), Vio
     for node_count in [3, 5] {
         assert!(propose_write(node_count, |state| build_reset(state, "steward"))?);
         let forgeries: [fn(&Replica) -> Write; _] =
-            [|state| build_reset(state, "registry"), build_unproved_root, build_unproved_report];
+            [|state| build_reset(state, "registry"), build_unproved_root];
         let is_logged = forgeries.map(|build_write| propose_write(node_count, build_write));
-        assert_eq!(is_logged, [Ok(false), Ok(false), Ok(false)]);
+        assert_eq!(is_logged, [Ok(false), Ok(false)]);
+    }
+    Ok(())
+}
+
+#[test]
+fn leader_and_analyst_suspend_no_owner_without_a_quorum() -> Result<(), Violation> {
+    for node_count in [3, 5] {
+        assert!(propose_any_write(node_count, |state| build_report(state, node_count / 2 + 1))?);
+        assert!(!propose_any_write(node_count, |state| build_report(state, node_count / 2))?);
+        assert!(!propose_any_write(node_count, |state| {
+            let action = Action::ReportDetachedFraud(TestRegistry::new(1).build_subject(OWNER));
+            Write::sign_request(action, state.catalog(), &derive_key("analyst", 0))
+        })?);
     }
     Ok(())
 }

@@ -147,7 +147,7 @@ fn upgrade_ends_the_challenges_of_version_1_and_refuses_its_writes() {
 
 #[test]
 fn fraud_report_outlives_the_upload_of_its_evidence() {
-    let mut registry = TestRegistry::new(1);
+    let mut registry = TestRegistry::with_format_version(1, FormatVersion::V4);
     let subject = registry.build_subject(OWNER);
     let report = registry.sign_action("analyst", Action::ReportDetachedFraud(subject));
     // The upload of 8 MB at 1 Mbit/s.

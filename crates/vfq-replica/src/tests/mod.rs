@@ -3,7 +3,7 @@ mod certification;
 mod challenges;
 mod challenges_v1;
 mod enrollments;
-mod known_issues;
+mod fraud_reports;
 mod pins;
 mod replay;
 mod restorations;

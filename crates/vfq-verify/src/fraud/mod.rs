@@ -9,8 +9,7 @@ mod logged_root;
 mod reply_size;
 
 use serde::{Deserialize, Serialize};
-use vfq_core::encoding::encode;
-use vfq_core::entry::{Action, EvidenceSubject};
+use vfq_core::entry::EvidenceSubject;
 use vfq_core::row_scan::{Cells, RowScan};
 use vfq_core::state::Catalog;
 
@@ -91,11 +90,6 @@ impl FraudProof {
             return Err(EvidenceError::NoContradiction);
         }
         Ok(VerifiedFraud { claim, other_cells })
-    }
-
-    /// Returns the request that makes the registry suspend the owner.
-    pub fn to_action(&self) -> Action {
-        Action::ReportFraud { subject: self.to_subject(), evidence: encode(self).into() }
     }
 
     /// Returns what the proof is about, without verifying it.

@@ -136,12 +136,7 @@ async fn holder_of_a_replaced_key_can_forge_neither_a_result_nor_a_root() {
     );
     proof.verify(session.trust(), session.state().catalog()).unwrap();
     let keyless_subject = EvidenceSubject { signing_key: None, ..proof.to_subject() };
-    let keyless = Action::ReportFraud { subject: keyless_subject, evidence: encode(&proof).into() };
-    let result = session.submit_action(keyless).await;
-    assert!(
-        matches!(result, Err(QueryError::Rejected(Rejection::InvalidEvidence(_)))),
-        "{result:?}"
-    );
+    network.assert_evidence_is_invalid(keyless_subject, &proof).await;
     let result = session.report_fraud(&proof).await;
     assert!(matches!(result, Err(QueryError::Rejected(Rejection::Unauthorized(_)))), "{result:?}");
 
@@ -161,13 +156,7 @@ async fn valid_fraud_proof_suspends_no_other_owner_and_none_that_was_reset() {
     let (session, claim) = (&network.session, network.get_claim(GROUPED_SQL).await);
     let proof = FraudProof { contradiction: prove_rows(&network, &claim).await, claim };
     let subject = EvidenceSubject { owner: OwnerId(1), ..proof.to_subject() };
-    let result = session
-        .submit_action(Action::ReportFraud { subject, evidence: encode(&proof).into() })
-        .await;
-    assert!(
-        matches!(result, Err(QueryError::Rejected(Rejection::InvalidEvidence(_)))),
-        "{result:?}"
-    );
+    network.assert_evidence_is_invalid(subject, &proof).await;
 
     let reset = Write::sign_request(
         Action::ResetOwner(OWNER),

@@ -1,19 +1,18 @@
 //! Large and interrupted fraud reports, and what an audit says about a missing row proof.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
+use tokio::time::timeout;
 use vfq_client::{
-    AnswerStats, ClientConfig, Finding, MAX_CHECKPOINT_AGE, QueryError, QueryOptions, Session,
-    SessionOptions,
+    AnswerStats, ClientConfig, Finding, MAX_CHECKPOINT_AGE, QueryOptions, Session, SessionOptions,
 };
 use vfq_core::encoding::{count_encoded_bytes, encode};
-use vfq_core::entry::{Action, MAX_WRITE_BYTES, Write};
+use vfq_core::entry::{Action, MAX_WRITE_BYTES};
 use vfq_core::state::OwnerStatus;
-use vfq_net::{Link, LinkShape};
+use vfq_net::LinkShape;
 use vfq_owner::Availability;
-use vfq_protocol::Request;
-use vfq_replica::Rejection;
+use vfq_protocol::{Request, Response};
 use vfq_replica::testing::derive_key;
 use vfq_verify::fraud::{Contradiction, FraudProof};
 
@@ -57,11 +56,12 @@ async fn fraud_proof_above_the_write_limit_suspends_the_owner_only_if_it_is_vali
     (other_subject.owner.0, other_subject.signing_key) =
         (1, Some(derive_key("owner", 1).public_key()));
     for (subject, evidence) in [(consistent.to_subject(), &consistent), (other_subject, &proof)] {
-        let (action, state) = (Action::ReportDetachedFraud(subject), network.session.state());
-        let write = Write::sign_request(action, state.catalog(), &derive_key("analyst", 0));
-        network.session.submit(write.clone()).await.unwrap_err();
-        let result = network.session.submit_with_evidence(write, encode(evidence).into()).await;
-        assert!(matches!(result, Err(QueryError::Rejected(Rejection::InvalidEvidence(_)))));
+        network
+            .session
+            .submit_action(Action::ReportDetachedFraud(subject.clone()))
+            .await
+            .unwrap_err();
+        network.assert_evidence_is_invalid(subject, evidence).await;
     }
     network.session.report_fraud(&proof).await.unwrap();
     assert_eq!(network.get_record().await.get_status(), OwnerStatus::Suspended);
@@ -112,20 +112,40 @@ async fn stored_fraud_report_blocks_no_query_and_is_logged_over_a_faster_link() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn write_is_logged_although_its_request_is_cancelled_during_verification() {
+async fn retry_uses_the_verification_of_a_cancelled_request() {
     let mut network = Network::start(1).await;
-    let (evidence, state) = (build_fraud(&mut network, 1).await, network.session.state());
-    let action = Action::ReportDetachedFraud(evidence.to_subject());
-    let write = Write::sign_request(action, state.catalog(), &derive_key("analyst", 0));
-    let endpoint = network.registry_endpoint.clone();
-    let link = Link::new(endpoint, derive_key("coordinator", 0), Default::default());
-    wait_for(link.wait_until_connected()).await;
-    let request = Request::SubmitWithEvidence(write.clone().into(), encode(&evidence).into());
-    drop(link.send_request(request));
-    network.wait_for_record(|record| record.get_status() == OwnerStatus::Suspended).await;
+    let proof = build_fraud(&mut network, 40).await;
+    let request = Request::VerifyFraud(proof.to_subject().into(), encode(&proof).into());
+    let (session, link) = (&network.session, network.connect_to_registry().await);
+    let start_time = Instant::now();
+    proof.verify(session.trust(), session.state().catalog()).unwrap();
+    let mut timeouts = std::iter::repeat_n(start_time.elapsed() / 2, 1_000);
+    // No single attempt has the time for a verification.
+    let response = loop {
+        if let Ok(result) = timeout(timeouts.next().unwrap(), link.call(request.clone())).await {
+            break result;
+        }
+    };
+    assert!(matches!(response, Ok(Response::FraudSignatures(_))), "{response:?}");
+}
 
-    // A retry gets the receipt without a second verification.
-    network.session.submit_with_evidence(write, vec![0].into()).await.unwrap();
+#[tokio::test(flavor = "multi_thread")]
+async fn log_hides_the_scan_of_a_fraud_proof() {
+    let mut network = Network::start(1).await;
+    let proof = build_fraud(&mut network, 0).await;
+    let has_code = |bytes: &[u8]| bytes.windows(5).any(|window| window == b"A00.0");
+    assert!(has_code(&encode(&proof)));
+    let mut size = network.session.state().tree_size();
+    let report_index = network.session.report_fraud(&proof).await.unwrap();
+    assert_eq!(network.get_record().await.get_status(), OwnerStatus::Suspended);
+    let link = network.connect_to_registry().await;
+    let mut feed = link.send_request(Request::FollowFrom(size));
+    while size <= report_index {
+        if let Response::Entries { leaves, .. } = wait_for(feed.receive_response()).await.unwrap() {
+            assert!(!has_code(&leaves.concat()));
+            size += leaves.len() as u64;
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

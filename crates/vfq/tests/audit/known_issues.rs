@@ -10,10 +10,9 @@ use vfq_core::row_scan::RowScan;
 use vfq_owner::Interceptor;
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::rounds::LaneRequest;
-use vfq_verify::fraud::{Contradiction, FraudProof};
 
 use crate::network::{
-    CODE_SQL, GROUPED_SQL, Network, OWNER, ROW_COUNT, UNPROVED_OWNER_COUNT, query_unproved,
+    GROUPED_SQL, Network, OWNER, ROW_COUNT, UNPROVED_OWNER_COUNT, query_unproved,
 };
 use crate::owners::Forger;
 
@@ -30,22 +29,6 @@ async fn known_issue_default_answer_rejects_an_under_report() {
     assert!(
         !result.is_ok_and(|answer| answer.table() != expected.table()),
         "known issue: a default answer counts an under-report"
-    );
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the log shows the scan of a fraud proof")]
-async fn known_issue_log_hides_the_scan_of_a_fraud_proof() {
-    let mut network = Network::start(1).await;
-    network.corrupt_owner(Forger::recode_rows(1)).await;
-    let claim = network.get_claim(CODE_SQL).await;
-    let contradiction =
-        Contradiction::RowProof(vec![claim.scan().clone()], network.prove_claim(&claim).await);
-    network.session.report_fraud(&FraudProof { claim, contradiction }).await.unwrap();
-    let log = std::fs::read(network.directory.path().join("registry/raft.wal")).unwrap();
-    assert!(
-        !log.windows(5).any(|window| window == b"A00.0"),
-        "known issue: the log shows the scan of a fraud proof"
     );
 }
 

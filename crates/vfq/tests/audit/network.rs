@@ -12,24 +12,26 @@ use vfq_client::{
     Answer, ClientConfig, PROVE_NONE, QueryError, QueryOptions, Session, SessionOptions,
 };
 use vfq_coordinator::{Coordinator, CoordinatorConfig, CoordinatorOptions};
-use vfq_core::entry::{Genesis, MemberEnrollment, Role, Write};
+use vfq_core::encoding::encode;
+use vfq_core::entry::{EvidenceSubject, Genesis, MemberEnrollment, Role, Write};
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::Signed;
 use vfq_core::row_scan::RowScan;
 use vfq_core::state::OwnerRecord;
 use vfq_files::{write_secret_key, write_toml};
-use vfq_net::{Endpoint, Link};
+use vfq_net::{Endpoint, Link, LinkError};
 use vfq_owner::{Interceptor, OwnerConfig, OwnerHandle, OwnerOptions, WorkerPool, start_owner};
 use vfq_protocol::row_proofs::{Priority, RowProofOutcome, RowProofRequest};
-use vfq_protocol::{Request, Response};
+use vfq_protocol::{Request, RequestError, Response};
 use vfq_registry::{
     Registry, RegistryConfig, RegistryListeners, RegistryOptions, create_usage_marker,
     write_genesis_file,
 };
+use vfq_replica::Rejection;
 use vfq_replica::testing::{ORIGIN, build_genesis, derive_key};
 use vfq_sim::data::{Dataset, DatasetConfig};
 use vfq_verify::Trust;
-use vfq_verify::fraud::Claim;
+use vfq_verify::fraud::{Claim, FraudProof};
 use vfq_verify::row_proof::RowProof;
 
 /// The rows that each owner starts with.
@@ -266,6 +268,27 @@ impl Network {
             }
         };
         wait_for(fetch).await
+    }
+
+    /// Asks the registry node to verify `proof` as one about `subject`, and expects it to refuse.
+    pub async fn assert_evidence_is_invalid(&self, subject: EvidenceSubject, proof: &FraudProof) {
+        let request = Request::VerifyFraud(subject.into(), encode(proof).into());
+        let result = self.connect_to_registry().await.call_paced(&request).await;
+        assert!(
+            matches!(
+                result,
+                Err(LinkError::Request(RequestError::Rejected(Rejection::InvalidEvidence(_))))
+            ),
+            "{result:?}"
+        );
+    }
+
+    /// Connects to the registry node with the key of a coordinator.
+    pub async fn connect_to_registry(&self) -> Link {
+        let key = derive_key("coordinator", 0);
+        let link = Link::new(self.registry_endpoint.clone(), key, Default::default());
+        wait_for(link.wait_until_connected()).await;
+        link
     }
 
     pub fn create_auditor(&self) -> Auditor {
