@@ -10,3 +10,4 @@
 - **Cost:** One more lock of a mutex for each lane. An owner with a full disk is now excluded, and listed, until it has space or its log is turned off.
 - **Limit:** No reply waits for a sync, since [that excluded healthy owners](crash-loses-query-log.md). A power failure still loses the last second, and a stop
   loses the entries that the disk has not taken.
+- **Regression:** The first fix reported `declined`, which a query at a pin takes for a disclosure limit, so it ended with exit code 3. A model tester of the fix found that. The reason is now transient, and the owner is not ready.

@@ -168,6 +168,11 @@ pub(crate) fn get_status(context: &Context) -> Status {
     Status {
         owner_id: context.config.owner_id,
         is_ready: progress.publication.is_some() && progress.row_loss.is_none(),
+        is_query_log_writable: context
+            .handler
+            .query_buffer
+            .iter()
+            .all(|it| it.check_writable().is_ok()),
         registry_status: state.as_ref().map(|state| state.record().get_status()),
         version: root.map_or(0, |root| root.version),
         committed_row_count: root.map_or(0, |root| root.row_count),

@@ -24,6 +24,8 @@ pub struct Status {
     pub owner_id: OwnerId,
     /// Whether the owner can answer at the root that the registry has logged.
     pub is_ready: bool,
+    /// Whether the query log accepts entries. Otherwise the owner answers no query.
+    pub is_query_log_writable: bool,
     /// The owner's status in the registry, or `None` before the first verified checkpoint.
     pub registry_status: Option<OwnerStatus>,
     /// The latest version known to be in a checkpoint, or 0.

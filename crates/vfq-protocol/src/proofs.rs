@@ -46,6 +46,8 @@ pub enum MissingReason {
     /// The owner sends its large reply to a lane through its other coordinator. It answers a further
     /// request.
     SentElsewhere,
+    /// The owner cannot write its query log. A later request may succeed.
+    QueryLogUnwritable,
 }
 
 impl From<Refusal> for MissingReason {

@@ -60,6 +60,7 @@ fn convert_failure(failure: TaskFailure) -> ReportedReason {
         TaskFailure::Unreachable => ReportedReason::Unreachable,
         TaskFailure::Owner(MissingReason::RateLimit) => ReportedReason::RateLimit,
         TaskFailure::Owner(MissingReason::BandwidthLimit) => ReportedReason::BandwidthLimit,
+        TaskFailure::Owner(MissingReason::QueryLogUnwritable) => ReportedReason::OwnerError,
         TaskFailure::Owner(_) => ReportedReason::NoRowProof,
     }
 }

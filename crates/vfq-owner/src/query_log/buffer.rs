@@ -99,10 +99,10 @@ impl QueryBuffer {
             drop(state);
             let cause = format_args!("{MAX_BUFFER_BYTES} bytes of entries wait for the disk");
             context.iter().for_each(|context| report_failure(context, cause));
-            return Err(MissingReason::Declined);
+            return Err(MissingReason::QueryLogUnwritable);
         }
         let has_failed = state.has_write_failed || state.has_sync_failed;
-        (!has_failed).then_some(()).ok_or(MissingReason::Declined)
+        (!has_failed).then_some(()).ok_or(MissingReason::QueryLogUnwritable)
     }
 
     /// Waits until the operating system has the requests so far, for at most `query_log_timeout`,

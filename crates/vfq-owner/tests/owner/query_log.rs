@@ -177,7 +177,7 @@ async fn wait_until_answered(network: &Network) -> usize {
     await_with_timeout(async {
         let mut request_count = 1;
         while let Err(reason) = network.request_cells(network.get_root().version).await {
-            assert_eq!(reason, MissingReason::Declined);
+            assert_eq!(reason, MissingReason::QueryLogUnwritable);
             request_count += 1;
             sleep_between_polls().await;
         }
@@ -261,15 +261,18 @@ async fn owner_declines_requests_while_its_query_log_cannot_be_written() {
     std::fs::create_dir(&log_path).unwrap();
     // Only its write reveals the failure.
     network.request_cells(version).await.unwrap();
-    assert_eq!(network.request_cells(version).await, Err(MissingReason::Declined));
+    assert_eq!(network.request_cells(version).await, Err(MissingReason::QueryLogUnwritable));
     let proof = network.request_row_proof(ANALYST, version, &[group_by(&[SEX])]).await;
-    assert_eq!(proof.err(), Some(TaskReport::Missing(MissingReason::Declined)));
+    assert_eq!(proof.err(), Some(TaskReport::Missing(MissingReason::QueryLogUnwritable)));
+
+    assert!(!owner.get_status().is_query_log_writable);
 
     std::fs::remove_dir(&log_path).unwrap();
     let declined_count = 1 + wait_until_answered(&network).await;
+    assert!(owner.get_status().is_query_log_writable);
     owner.shutdown().await;
     let refusals = Vec::from_iter(list_queries(&network).iter().map(|query| query.refusal));
-    let declined = vec![Some(MissingReason::Declined); declined_count];
+    let declined = vec![Some(MissingReason::QueryLogUnwritable); declined_count];
     assert_eq!(refusals, [&[None], &declined[..], &[None]].concat());
 }
 
@@ -291,7 +294,7 @@ async fn owner_declines_requests_while_too_many_entries_wait_for_the_disk() {
     }
     let result = network.request_cells(version).await;
     let _fifo = remove_fifo(&log_path);
-    assert_eq!(result, Err(MissingReason::Declined));
+    assert_eq!(result, Err(MissingReason::QueryLogUnwritable));
     wait_until_answered(&network).await;
     owner.shutdown().await;
     let mut logged_count = 0;

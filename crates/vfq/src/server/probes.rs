@@ -188,6 +188,7 @@ impl Probe for OwnerHandle {
             bail!(reason);
         }
         ensure!(status.is_ready, "the owner cannot answer at its logged root yet");
+        ensure!(status.is_query_log_writable, "the owner cannot write its query log");
         match status.registry_status {
             Some(OwnerStatus::Suspended) => bail!("the registry has suspended the owner"),
             Some(OwnerStatus::CertificateOverdue) => bail!("a period's certificate is overdue"),

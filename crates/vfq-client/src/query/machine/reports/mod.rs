@@ -383,6 +383,7 @@ pub(super) fn convert_reason(reason: MissingReason) -> ReportedReason {
         MissingReason::UnknownVersion
         | MissingReason::MissingView
         | MissingReason::InvalidScan
+        | MissingReason::QueryLogUnwritable
         | MissingReason::SentElsewhere => ReportedReason::OwnerError,
     }
 }
