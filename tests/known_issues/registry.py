@@ -3,7 +3,10 @@
 import os
 import shutil
 
+import vfq
+
 from . import declare_issue
+from .network import COUNT_SQL, generate_claims, poll_until
 
 NODES, COORDINATORS = ("r0", "r1", "r2"), ("c0", "c1")
 
@@ -38,3 +41,34 @@ def known_issue_servers_restored_from_disk_images_sign_no_fork(network, is_contr
     network.start_servers(*servers, "o0")
     rows = network.count_rows(30, analyst="bob")
     return rows is None, f"the revoked analyst gets {rows}"
+
+
+@declare_issue(r"no row proof", on_request="slow")
+def known_issue_save_needs_no_lost_entry_after_a_coordinator_restart(network, is_control):
+    """Coordinators keep a replaced root only in memory, and otherwise read it from the log."""
+    network.create(owner_count=2)
+    network.ingest_rows("o0", generate_claims(10))
+    for seed in range(12):
+        network.ingest_rows("o1", generate_claims(100, seed))
+    network.run_steward("set-retraction-quota", 0, 50_000)
+    network.simulate_power_loss("r0", "c0")
+    for path in ("r0/data", "c0/secret.log-copy"):
+        shutil.rmtree(network.directory / path)
+    network.start_servers("r0", "c0")
+    assert poll_until(
+        lambda: network.run_steward("recover", "--accept-loss", check=False).returncode == 0, 60
+    )
+    network.join_network("alice")
+    for name in ("o0", "o1"):
+        network.restart_server(name)
+    assert network.count_rows(60) == [[1210]]
+    with vfq.connect(network.get_config("alice")) as session:
+        answer = session.query(COUNT_SQL, max_unproved_share=1, timeout=20)
+        network.ingest_rows("o0", generate_claims(10, seed=1))
+        if not is_control:
+            network.restart_server("c0")
+        try:
+            answer.save(network.directory / "answer.vfq")
+        except vfq.UnavailableError as error:
+            return False, str(error)
+    return True, "saved"
