@@ -10,7 +10,7 @@ use vfq_core::schema::Attribute;
 use super::chunks::{OpenedChunk, Selection, build_trees, list_opened_chunks, take_pages};
 use super::commit::{Page, commit_pages};
 use super::marks::{Marks, Matcher, commit_marks, fill_mark_page};
-use super::patient_witness::PatientWitness;
+use super::patient_witness::{MAX_TOTAL_COUNT, PatientWitness};
 use super::scans::{
     Allocation, CommittedRows, IsCancelled, ProveResult, WithMemory, check_cancellation,
     visit_batches,
@@ -26,9 +26,11 @@ use crate::patients::{MixedProof, PatientProof, partition_scans, select_items};
 use crate::scan_plan::check_node_count;
 use crate::scan_proof::{ProvedCells, ScanProof, estimate_table_bytes};
 
-/// What one scan of a [`PatientPlan`] adds to the witness for each opened row, if each has another
-/// patient: a slot of a hash table that has just grown, an entry, and a row of a witness table.
-const WITNESS_ROW_BYTES: usize = 160;
+/// What a total takes while its range is evaluated: a slot of a hash table that has just grown, and
+/// an entry or a patient.
+const TOTAL_BYTES: usize = 160;
+/// What it takes afterwards, if it has a patient of its own: a packed row, and a day offset.
+const PACKED_TOTAL_BYTES: usize = 16;
 
 type FillPages<'a> = Box<dyn Fn(usize, &mut [Page]) + Sync + 'a>;
 
@@ -112,7 +114,9 @@ impl Lists<CommittedRows<'_>> {
                 retractions: self.retractions.select_chunks(&scan_plan)?,
             };
             let row_count = list_opened_chunks(&selections.rows).len() * CHUNK_ROW_COUNT;
-            let witness_bytes = row_count * plan.scans.len() * WITNESS_ROW_BYTES;
+            let total_count = row_count * plan.scans.len();
+            let witness_bytes =
+                total_count.min(MAX_TOTAL_COUNT) * TOTAL_BYTES + total_count * PACKED_TOTAL_BYTES;
             with_memory(Allocation::Witness(witness_bytes), &mut || {
                 let selections = std::mem::take(&mut selections);
                 let proved = Self::prove_patients(

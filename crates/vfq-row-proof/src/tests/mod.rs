@@ -53,6 +53,8 @@ pub enum Secret<'a> {
     UnmatchedCells(&'a mut Vec<Cells>),
     /// Whether a patient scan selects an unmatched retraction. The prover then stops.
     HasUnmatched(&'a mut bool),
+    /// The most totals of one range of patients.
+    MaxTotalCount(&'a mut usize),
     /// The key of each patient's index date.
     IndexDates(&'a mut rustc_hash::FxHashMap<u64, u64>),
     /// The day offset of each row of a chunk.

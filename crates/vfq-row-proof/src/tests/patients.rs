@@ -14,6 +14,7 @@ use vfq_rows::{Column, NULL_INTEGER, RowBatch};
 
 use super::owner::*;
 use super::random::{Sampler, build_wide_schema};
+use super::{Secret, run_malicious_prover};
 use crate::patients::MixedProof;
 use crate::scan_proof::ScanProof;
 use crate::*;
@@ -73,9 +74,43 @@ fn reserves_the_witness_of_the_opened_rows_until_its_parts_are_proved() {
     assert!(size_bytes >= 60 * row_count as usize, "{size_bytes}");
 }
 
-/// Subqueries of each kind, windows and histograms, beside ordinary scans and with retractions.
 #[test]
 fn proves_random_patient_scans() {
+    assert_proves_random_patient_scans();
+}
+
+#[test]
+fn witness_is_built_in_ranges_of_patients_with_a_bounded_number_of_totals() {
+    const MAX_TOTAL_COUNT: usize = 100;
+    let strategy = |secret: Secret| match secret {
+        Secret::MaxTotalCount(count) => *count = MAX_TOTAL_COUNT,
+        Secret::Entries(witness) => {
+            let counts = [witness.entries.len(), witness.patients.len(), witness.index_dates.len()];
+            let distinct_counts = witness.distinct_entries.iter().map(Vec::len);
+            let count = distinct_counts.chain(counts).max().unwrap();
+            assert!(count <= MAX_TOTAL_COUNT, "{count} totals");
+        }
+        _ => {}
+    };
+    run_malicious_prover(strategy, assert_proves_random_patient_scans);
+}
+
+#[test]
+fn range_holds_one_patient_with_more_totals_than_the_limit() {
+    let rows = add_patients(build_rows(AGE, (0..900).map(|row| row % 90)), |row| 1 + row / 300);
+    let mut scan = count_patients(Predicate::TRUE, PatientScan::default());
+    scan.groups.push(RowGrouping { attribute: AGE, partition: Partition::Level(Level::Exact) });
+    let strategy = |secret: Secret| {
+        if let Secret::MaxTotalCount(count) = secret {
+            *count = 10;
+        }
+    };
+    let owner = Owner::load(&build_patient_schema(), &rows);
+    run_malicious_prover(strategy, || owner.assert_proves(&rows, &[scan]));
+}
+
+/// Subqueries of each kind, windows and histograms, beside ordinary scans and with retractions.
+fn assert_proves_random_patient_scans() {
     let mut nonempty_count = 0;
     for seed in 0..24 {
         let schema = if seed % 3 == 0 { build_wide_schema() } else { build_base_schema() };
