@@ -11,7 +11,7 @@ a part of over 16 MiB, which a typical proof has, also waited for the memory of 
 **Fix.** Proofs whose estimate exceeds 250 ms have their own permits, at the same scheduling priority. Parts of up to 128 MiB can use a further budget of 256 MiB.
 The same cheap proofs then added 0.30 s at the median and 0.82 s at p90. Each figure is one run, and the two changes were not measured apart.
 
-**Not fixed.** Four analysts with costly proofs at one owner still hold all its slots for a coordinator. A proof that opens far more rows than estimated counts as cheap.
+**Not fixed.** A proof that opens far more rows than estimated counts as cheap.
 
 **Tests.** `cheap_proof_does_not_wait_for_costly_ones` and `reservation_beyond_the_budget_blocks_until_cancellation` in `vfq-owner`.
 

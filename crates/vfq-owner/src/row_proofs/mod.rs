@@ -196,7 +196,7 @@ impl RowProofService {
         if cost.is_some_and(|cost| queue.is_busy() && !has_credit(cost)) {
             return Err(TaskReport::Backlogged);
         }
-        let slot = queue.request_slot(task.analyst).ok_or(TaskReport::Busy)?;
+        let slot = queue.request_slot(task.analyst, estimated_cost).ok_or(TaskReport::Busy)?;
         let charges = scans.iter().map(RowScan::compute_digest);
         limits.analyst_limit.charge_row_proof(
             coordinator_key,

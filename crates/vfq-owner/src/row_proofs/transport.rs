@@ -169,7 +169,8 @@ impl Subscription<'_> {
         part_requests: &mut watch::Receiver<()>,
     ) -> Result<bool, TaskReport> {
         while !bytes.is_empty() {
-            let slot = self.uploads.request_slot(task.analyst).ok_or(TaskReport::Busy)?.await;
+            let slot = self.uploads.request_slot(task.analyst, Duration::ZERO);
+            let slot = slot.ok_or(TaskReport::Busy)?.await;
             let part = bytes.split_to(part_bytes.min(bytes.len()));
             let remaining_bytes = (bytes.len() + later_bytes) as u32;
             let part = TaskReport::Part { bytes: part, remaining_bytes };
