@@ -2,7 +2,8 @@
 //!
 //! An owner admits only the proofs that it can create in time. The rest of a session's batch waits
 //! here for the session's own proofs, instead of being refused. Once the owner has reported a
-//! backlog, a [`BacklogTimer`] bounds that wait.
+//! backlog, a [`BacklogTimer`] bounds that wait, and a query that cannot get its turn in that time
+//! is refused early.
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::pin::pin;
@@ -37,37 +38,67 @@ pub(super) struct BacklogTimer(Option<Instant>);
 #[derive(Default)]
 struct WindowState {
     query_counts: HashMap<OwnerId, usize>,
-    /// The queries that an owner had admitted when it declined one, until none needs that owner.
-    credits: HashMap<OwnerId, usize>,
+    /// From when an owner declines a query until none needs that owner.
+    backlogs: HashMap<OwnerId, OwnerBacklog>,
     /// Oldest first.
-    waiters: VecDeque<(BTreeSet<OwnerId>, oneshot::Sender<Reservation>)>,
+    waiters: VecDeque<Waiter>,
+    waiter_count: u64,
+}
+
+struct Waiter {
+    number: u64,
+    owners: BTreeSet<OwnerId>,
+    sender: oneshot::Sender<Reservation>,
+}
+
+struct OwnerBacklog {
+    /// The queries that the owner had admitted when it last declined one.
+    credit: usize,
+    start_time: Instant,
+    /// The reservations that have ended since then, and those that the owner has declined.
+    ended_count: usize,
+    declined_count: usize,
 }
 
 impl ProofWindow {
     /// Waits until each of `owners` has capacity. Cancel safe.
     pub async fn reserve_owners(&self, owners: BTreeSet<OwnerId>) -> Reservation {
-        let (sender, receiver) = oneshot::channel();
-        self.0.lock().waiters.push_back((owners, sender));
-        self.admit_waiters();
-        receiver.await.expect("the window keeps the sender of each open channel")
+        self.add_waiter(owners).1.await
     }
 
-    /// Like [`Self::reserve_owners`], but fails with an owner that has a backlog once `timer` expires.
+    /// Like [`Self::reserve_owners`], but fails with an owner that has a backlog once `timer` expires,
+    /// or would before the query's turn.
     pub(super) async fn reserve_owners_with_timer(
         &self,
         owners: BTreeSet<OwnerId>,
         timer: &mut BacklogTimer,
     ) -> Result<Reservation, OwnerId> {
-        let mut reservation = pin!(self.reserve_owners(owners.clone()));
+        let (number, reservation) = self.add_waiter(owners.clone());
+        let mut reservation = pin!(reservation);
         loop {
             if let Ok(reservation) = timeout(BACKLOG_POLL_INTERVAL, &mut reservation).await {
                 return Ok(reservation);
             }
-            let backlogged = self.0.lock().credits.keys().copied().find(|id| owners.contains(id));
-            if let Some(owner) = backlogged {
-                timer.record_delay(owner)?;
+            let state = self.0.lock();
+            let backlogged = state.backlogs.keys().filter(|owner| owners.contains(owner));
+            for &owner in backlogged {
+                timer.record_wait(owner, state.estimate_min_wait(owner, number))?;
             }
         }
+    }
+
+    /// Returns the number of a new waiter, and its reservation.
+    fn add_waiter(&self, owners: BTreeSet<OwnerId>) -> (u64, impl Future<Output = Reservation>) {
+        let (sender, receiver) = oneshot::channel();
+        let mut state = self.0.lock();
+        state.waiter_count += 1;
+        let number = state.waiter_count;
+        state.waiters.push_back(Waiter { number, owners, sender });
+        drop(state);
+        self.admit_waiters();
+        (number, async {
+            receiver.await.expect("the window keeps the sender of each open channel")
+        })
     }
 
     /// Returns a reservation only if no other query of the session has one of `owners`.
@@ -82,7 +113,7 @@ impl ProofWindow {
     fn admit_waiters(&self) {
         // The lock is released first, because a failed send drops the reservation.
         let select_waiter = || self.0.lock().select_waiter();
-        while let Some((owners, sender)) = select_waiter() {
+        while let Some(Waiter { owners, sender, .. }) = select_waiter() {
             sender.send(Reservation { window: self.clone(), owners }).ok();
         }
     }
@@ -91,21 +122,37 @@ impl ProofWindow {
 impl BacklogTimer {
     /// Records that the backlog of `owner` delays the query. Fails with `owner` after [`BACKLOG_TIMEOUT`].
     pub fn record_delay(&mut self, owner: OwnerId) -> Result<(), OwnerId> {
+        self.record_wait(owner, Duration::ZERO)
+    }
+
+    /// Like [`Self::record_delay`], for a delay that lasts at least `remaining_time` more.
+    fn record_wait(&mut self, owner: OwnerId, remaining_time: Duration) -> Result<(), OwnerId> {
         let start_time = self.0.get_or_insert_with(Instant::now);
-        if start_time.elapsed() < BACKLOG_TIMEOUT { Ok(()) } else { Err(owner) }
+        if start_time.elapsed() + remaining_time < BACKLOG_TIMEOUT { Ok(()) } else { Err(owner) }
     }
 }
 
 impl WindowState {
-    fn select_waiter(&mut self) -> Option<(BTreeSet<OwnerId>, oneshot::Sender<Reservation>)> {
-        self.waiters.retain(|(_, sender)| !sender.is_closed());
+    /// Returns the time for the waiters before `number`, at the rate that `owner` has had during its
+    /// backlog if all of its admitted queries ended now.
+    fn estimate_min_wait(&self, owner: OwnerId, number: u64) -> Duration {
+        let OwnerBacklog { credit, start_time, ended_count, declined_count } =
+            self.backlogs[&owner];
+        let earlier = self.waiters.iter().take_while(|waiter| waiter.number < number);
+        let earlier = earlier.filter(|it| it.owners.contains(&owner) && !it.sender.is_closed());
+        let proof_count = ended_count.saturating_sub(declined_count) + credit;
+        start_time.elapsed() / proof_count as u32 * earlier.count().saturating_sub(credit) as u32
+    }
+
+    fn select_waiter(&mut self) -> Option<Waiter> {
+        self.waiters.retain(|waiter| !waiter.sender.is_closed());
         let is_full = |owner| {
-            let credit = self.credits.get(owner).unwrap_or(&MAX_QUERIES_PER_OWNER);
+            let credit = self.backlogs.get(owner).map_or(&MAX_QUERIES_PER_OWNER, |it| &it.credit);
             self.query_counts.get(owner) >= Some(credit)
         };
-        let index = self.waiters.iter().position(|(owners, _)| !owners.iter().any(is_full))?;
+        let index = self.waiters.iter().position(|waiter| !waiter.owners.iter().any(is_full))?;
         let waiter = self.waiters.remove(index)?;
-        waiter.0.iter().for_each(|&owner| *self.query_counts.entry(owner).or_default() += 1);
+        waiter.owners.iter().for_each(|&owner| *self.query_counts.entry(owner).or_default() += 1);
         Some(waiter)
     }
 }
@@ -117,7 +164,14 @@ impl Reservation {
         let mut state = self.window.0.lock();
         let count = state.query_counts.get(&owner).copied().unwrap_or(0);
         let other_count = count - usize::from(self.owners.contains(&owner));
-        state.credits.insert(owner, other_count.max(1));
+        let backlog = state.backlogs.entry(owner).or_insert_with(|| OwnerBacklog {
+            credit: 0,
+            start_time: Instant::now(),
+            ended_count: 0,
+            declined_count: 0,
+        });
+        backlog.credit = other_count.max(1);
+        backlog.declined_count += count - other_count;
         other_count > 0
     }
 }
@@ -126,16 +180,19 @@ impl Drop for Reservation {
     fn drop(&mut self) {
         let mut state = self.window.0.lock();
         self.owners.iter().for_each(|&owner| *state.query_counts.entry(owner).or_default() -= 1);
+        let backlogs = state.backlogs.iter_mut().filter(|(owner, _)| self.owners.contains(owner));
+        backlogs.for_each(|(_, backlog)| backlog.ended_count += 1);
         drop(state);
         self.window.admit_waiters();
-        let WindowState { query_counts, credits, .. } = &mut *self.window.0.lock();
-        credits.retain(|owner, _| query_counts.get(owner) > Some(&0));
+        let WindowState { query_counts, backlogs, .. } = &mut *self.window.0.lock();
+        backlogs.retain(|owner, _| query_counts.get(owner) > Some(&0));
     }
 }
 
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
+    use futures::future::join_all;
 
     use super::*;
 
@@ -167,6 +224,32 @@ mod tests {
         admitted[0].record_backlog(owner);
         assert_eq!(waiter.await.err(), Some(owner));
         assert_eq!(start_time.elapsed().as_secs(), BACKLOG_TIMEOUT.as_secs());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn burst_behind_a_backlog_is_refused_early_without_losing_a_turn() {
+        let (window, owner, start_time) = (&ProofWindow::default(), OwnerId(0), Instant::now());
+        let reserve = || window.reserve_owners([owner].into()).now_or_never().unwrap();
+        let (admitted, prover) = ([(); 4].map(|()| reserve()), &tokio::sync::Mutex::new(()));
+        reserve().record_backlog(owner);
+        let prove = |reservation| async move {
+            let (_turn, _reservation) = (prover.lock().await, reservation);
+            tokio::time::sleep(Duration::from_millis(900)).await;
+        };
+        let run_query = |_| async move {
+            let timer = &mut BacklogTimer::default();
+            match window.reserve_owners_with_timer([owner].into(), timer).await {
+                Ok(reservation) => prove(reservation).await,
+                Err(_) => return Some(start_time.elapsed()),
+            }
+            None
+        };
+        let (_, outcomes) =
+            tokio::join!(join_all(admitted.map(prove)), join_all((0..200).map(run_query)));
+        let mut refusal_times = Vec::from_iter(outcomes.into_iter().flatten());
+        refusal_times.sort();
+        assert_eq!(refusal_times.len(), 200 - 9);
+        assert!(refusal_times[170] <= Duration::from_secs(2), "{refusal_times:?}");
     }
 
     #[test]
