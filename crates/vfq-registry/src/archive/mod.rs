@@ -10,6 +10,7 @@
 pub(crate) mod block_id;
 pub(crate) mod block_set;
 pub(crate) mod blocks;
+mod cold_reads;
 pub(crate) mod cold_storage;
 mod rebuild;
 #[cfg(test)]

@@ -219,3 +219,31 @@ fn cold_storage_bounds_every_stream_and_is_needed_only_for_old_entries_and_proof
     }
     assert_eq!(archive.store.list_damaged_blocks(), []);
 }
+
+#[tokio::test]
+async fn hung_cold_storage_holds_few_threads_and_delays_no_local_read() {
+    let root = tempfile::tempdir().unwrap();
+    let [data, cold] = ["data", "cold"].map(|name| root.path().join(name));
+    let (archive, _) = build_archive(Directory::new(data.clone()), LONG_ENTRY_COUNT);
+    move_files(&archive, &data, &cold, 1, |_| ()).unwrap();
+    archive.store.load_cold_blocks().unwrap();
+    let is_mounted = Arc::new(std::sync::OnceLock::<()>::new());
+    let mut reads = tokio::task::JoinSet::new();
+    for _ in 0..cold_reads::MAX_COLD_READ_COUNT + 50 {
+        let (archive, is_mounted) = (archive.clone(), is_mounted.clone());
+        let read = move |it: &Archive| it.read_bundle(0..1).inspect(|_| *is_mounted.wait());
+        reads.spawn(async move { archive.run_read(read).await.unwrap() });
+    }
+    let mut refusals = Vec::new();
+    let collect_refusals = async {
+        for _ in 0..50 {
+            refusals.push(reads.join_next().await.unwrap().unwrap());
+        }
+        archive.run_read(|it| it.read_bundle(LONG_ENTRY_COUNT - 1..LONG_ENTRY_COUNT)).await
+    };
+    let local = tokio::time::timeout(std::time::Duration::from_secs(60), collect_refusals).await;
+    is_mounted.set(()).unwrap();
+    local.unwrap().unwrap().unwrap();
+    assert!(refusals.iter().all(|result| matches!(result, Err(ArchiveError::ColdBlock(_)))));
+    assert!(reads.join_all().await.iter().all(Result::is_ok));
+}

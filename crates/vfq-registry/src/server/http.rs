@@ -17,7 +17,7 @@ use super::driver::DriverHandle;
 use crate::archive::{Archive, ArchiveError, TILE_WIDTH};
 
 /// A full or partial tile.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 struct Tile {
     /// `None` for an entry bundle.
     level: Option<u8>,
@@ -54,9 +54,7 @@ async fn answer_request(driver: &DriverHandle, path: String) -> Response {
             "the path must be /status, /checkpoint, /key-set or a tile",
         );
     };
-    match tokio::task::spawn_blocking(move || read_tile(&log.archive.include_cold_storage(), tile))
-        .await
-    {
+    match log.archive.run_read(move |archive| read_tile(archive, tile.clone())).await {
         Ok(Ok(bytes)) => build_immutable_response(bytes),
         Ok(Err(error @ ArchiveError::OutOfRange)) => {
             build_message_response(StatusCode::NOT_FOUND, error)

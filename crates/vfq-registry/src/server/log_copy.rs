@@ -1,5 +1,6 @@
 //! Serves the [`CopyRequest`]s of one connection, also while the node is out of service.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -13,7 +14,7 @@ use vfq_protocol::RequestError;
 use super::driver::{DriverHandle, Input};
 use super::service_state::{RequestResult, build_out_of_service_error};
 use crate::archive::block_id::BlockId;
-use crate::archive::split_bundle;
+use crate::archive::{Archive, split_bundle};
 use crate::log_copy::messages::MAX_BLOCK_COUNT;
 use crate::log_copy::{CopyRequest, CopyResponse, UncopiedBlocks};
 use crate::state_machine::SealedLog;
@@ -57,7 +58,9 @@ impl CopyService {
             }
             CopyRequest::ReadRoot(log_index) => {
                 let log = get_log()?;
-                let root = tokio::task::spawn_blocking(move || read_root(&log, log_index)).await;
+                let indexes = log_index..log.get_checkpoint().body.size;
+                let read = move |archive: &_| read_root(archive, indexes.clone());
+                let root = log.archive.run_read(read).await;
                 return Ok(
                     CopyResponse::Root(root.map_err(|_| build_out_of_service_error())??).into()
                 );
@@ -88,13 +91,13 @@ impl CopyService {
     }
 }
 
-/// Returns the root that the entry at `log_index` publishes.
+/// Returns the root that the entry at the start of `indexes` publishes.
 fn read_root(
-    log: &SealedLog,
-    log_index: u64,
+    archive: &Archive,
+    indexes: Range<u64>,
 ) -> Result<Option<Box<Signed<OwnerRoot>>>, RequestError> {
-    let (mut decoder, archive) = (EntryDecoder::default(), log.archive.include_cold_storage());
-    for index in log_index..log.get_checkpoint().body.size {
+    let (mut decoder, log_index) = (EntryDecoder::default(), indexes.start);
+    for index in indexes {
         let bundle = archive.read_bundle(index..index + 1);
         let bundle = bundle.map_err(|error| RequestError::Unavailable(error.to_string()))?;
         match decoder.push_leaf(split_bundle(&bundle).next().unwrap_or_default()) {
