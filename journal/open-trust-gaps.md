@@ -91,3 +91,32 @@ having both properties needs the zero-knowledge proof that challenges lack.
 The owner then sends the auditor exactly what an honest owner with those limits sends, and that one must pass. So no audit can tell
 them apart unless the log holds each owner's limits, which is a new format and was not built. It would gain little: an owner that
 recognizes the auditor can as well answer it truthfully, so only samples of other analysts' rounds find its lies in either case.
+
+## A liar that is not certified can stay included
+
+Its lie is never Certified in any of these cases. Each remedy would exclude honest owners for the failure of others.
+
+| Case | Argument |
+| --- | --- |
+| Over a third of the others are uncertified too | Colluders give the log the same reports as honest owners behind overloaded relays or machines. A certifier knows that it has offered a listing, but not that it was delivered. Enforcing the deadline would turn a general delay into an outage for all analysts |
+| Most of its certifiers cannot attest | Two reports are what two dishonest certifiers can send about an honest owner. A minority must not exclude one |
+| A new epoch | Certifiers delete the periods of the earlier epoch, whose log may have lost their entries. An honest owner that was only offline could then never catch up. A fix is possible and was not built: a key set would name the prefix that each epoch keeps, and certifiers would keep the periods within it. Only the steward starts an epoch, and can revoke the liar |
+
+## Lies that a Committed answer accepts
+
+An owner's own row of a table by owner, and a different answer to a repeated query, are unproved contributions. Only a row proof tells them from true ones.
+Requiring one from every owner for such tables [was built and undone](bugs/per-owner-rows-unbounded.md), since it took 10 to 17 s on 500 owners. A session could compare
+its own answers, but an owner sees who asks, so it would lie only to another analyst. Certificates find both within a period.
+
+They do not for patient scans and large filters. A certificate batches sums over rows, and a distinct count needs a witness table for each scan, so covering those
+costs one row proof for each result: 141 ms instead of 73 µs at 3 million rows. Large filters expand into exponentially many conjunctions. Samples are what fits the budget.
+
+## A valid proof or result can be costly
+
+A million distinct keys, and a retraction beside segments of different column groups, both occur at honest owners. A limit that stops a dishonest owner would exclude
+those. For the second, a new proof version could open only each segment's own groups. It was not built.
+
+## A column of 50 million distinct texts
+
+Its key table is charged 2,000 CPU s in every period in which it is asked, and a period gives four cores 1,200. Borrowing from later periods would answer once and then
+withhold again, or miss deadlines. A fix needs a key table that is committed once with the segment, which is a new row commitment. It was not built.

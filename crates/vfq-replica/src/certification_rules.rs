@@ -81,6 +81,15 @@ impl Period {
     fn count_attestations(&self, owner: OwnerId) -> usize {
         self.attested.values().filter(|owners| owners.contains(owner)).count()
     }
+
+    /// Forgets all but the overdue owners.
+    fn retain_overdue_owners(&mut self) {
+        self.owners = self.overdue.clone().unwrap_or_default();
+        self.attested.retain(|_, attested| {
+            *attested = self.owners.iter().filter(|&owner| attested.contains(owner)).collect();
+            !attested.is_empty()
+        });
+    }
 }
 
 /// Queries.
@@ -174,7 +183,7 @@ impl Replica {
     }
 
     /// Returns those that lack attestations, if two thirds of the other owners and of their rows have
-    /// all. Otherwise the cause is probably not theirs.
+    /// all. Otherwise the cause is probably not theirs. Without another owner, the reports decide.
     fn find_late_owners(&self, number: PeriodNumber, period: &Period) -> OwnerSet {
         let records = period.owners.iter().filter_map(|owner| self.get_owner(owner));
         let records = records.filter(|record| {
@@ -187,14 +196,25 @@ impl Replica {
             (timely.clone().count(), timely.map(OwnerRecord::row_count).sum::<u64>());
         let (all_count, all_rows) =
             (records.clone().count(), records.clone().map(OwnerRecord::row_count).sum::<u64>());
-        let is_enforced = number >= self.ledger.first_enforced_period && timely_count > 0;
+        let is_enforced = number >= self.ledger.first_enforced_period
+            && (timely_count > 0 || self.has_overdue_reports());
         let late = records.filter(|record| {
             is_enforced
                 && self.lacks_attestations(number, period, record.id())
                 && 3 * timely_count >= 2 * (all_count - 1)
                 && 3 * timely_rows >= 2 * (all_rows - record.row_count())
+                && !self.is_long_overdue(record.id(), number)
         });
         late.map(OwnerRecord::id).collect()
+    }
+
+    /// Returns whether `owner` is overdue for a period that had expired when `number` began. It has
+    /// then been excluded throughout `number`, or at a pin has needed a row proof for each result.
+    fn is_long_overdue(&self, owner: OwnerId, number: PeriodNumber) -> bool {
+        let start_ms = number.saturating_mul(self.catalog().limits().period_ms);
+        let mut periods = (self.ledger.periods.iter())
+            .take_while(|&(&earlier, _)| self.compute_deadline_ms(earlier, 2) <= start_ms);
+        self.has_overdue_reports() && periods.any(|(_, period)| period.is_overdue(owner))
     }
 }
 
@@ -342,8 +362,13 @@ impl Replica {
                     && (!self.has_overdue_reports() || self.is_reported(number, period, owner))
             });
             all_overdue = all_overdue.union(period.overdue.insert(overdue.collect()));
+            if self.has_overdue_reports() && self.is_period_expired(number) {
+                self.remove_revoked_owners(number, period);
+                period.retain_overdue_owners();
+            }
         }
         self.edit_ledger().periods = periods;
+        let all_overdue = all_overdue.union(&self.update_revoked_owners());
         for record in self.state.clone().owners() {
             let is_certificate_overdue = all_overdue.contains(record.id());
             if record.is_certificate_overdue != is_certificate_overdue {

@@ -323,3 +323,10 @@ fn known_issue_large_owner_answers_on_a_column_of_distinct_texts() {
     let result = charge_large_owner(&mut Budget::default(), &load, &span);
     assert!(result.is_ok(), "known issue: the result is withheld: {result:?}");
 }
+
+#[test]
+#[should_panic(expected = "known issue: no certificate covers the scan")]
+fn known_issue_certificates_cover_patient_scans() {
+    let scan = RowScan { patients: Some(Default::default()), ..sum_attribute(9) };
+    assert!(is_covered(&scan), "known issue: no certificate covers the scan");
+}

@@ -27,11 +27,14 @@ pub(crate) struct Reports {
     pub(super) late_owners: BTreeMap<PeriodNumber, OwnerSet>,
     /// Each certifier's latest report, until it is as old as the deadline's delay.
     latest: BTreeMap<MemberId, Arc<OverdueReport>>,
+    /// The last period for which each owner was overdue while it was revoked. It can no longer catch
+    /// up with that one, so a new enrollment needs a waiver.
+    revoked_owners: BTreeMap<OwnerId, PeriodNumber>,
 }
 
 impl Reports {
     pub(super) fn is_empty(&self) -> bool {
-        self.late_owners.is_empty() && self.latest.is_empty()
+        self.late_owners.is_empty() && self.latest.is_empty() && self.revoked_owners.is_empty()
     }
 
     /// Returns the union of `overdue` and the late owners of `period`.
@@ -105,7 +108,7 @@ impl Replica {
 }
 
 impl Period {
-    fn is_overdue(&self, owner: OwnerId) -> bool {
+    pub(super) fn is_overdue(&self, owner: OwnerId) -> bool {
         self.overdue.as_ref().is_some_and(|overdue| overdue.contains(owner))
     }
 }
@@ -168,6 +171,27 @@ impl Replica {
             self.edit_reports().latest.retain(|_, report| is_current(report));
             self.update_overdue_owners();
         }
+    }
+
+    /// Moves the revoked overdue owners out of `period`, which would otherwise stay forever.
+    pub(super) fn remove_revoked_owners(&mut self, number: PeriodNumber, period: &mut Period) {
+        let (revoked, others): (Vec<_>, Vec<_>) =
+            period.overdue.iter().flat_map(OwnerSet::iter).partition(|&owner| {
+                self.get_owner(owner).is_some_and(|record| record.enrollment.body.is_revoked)
+            });
+        period.overdue = Some(others.into_iter().collect());
+        for owner in revoked {
+            let last_period = self.edit_reports().revoked_owners.entry(owner).or_default();
+            *last_period = number.max(*last_period);
+        }
+    }
+
+    /// Returns the owners that [`Self::remove_revoked_owners`] has moved, and forgets the waived ones.
+    pub(super) fn update_revoked_owners(&mut self) -> OwnerSet {
+        let mut owners = self.ledger.reports.revoked_owners.clone();
+        owners.retain(|&owner, &mut period| !self.ledger.is_waived(owner, period));
+        self.edit_reports().revoked_owners = owners;
+        self.ledger.reports.revoked_owners.keys().copied().collect()
     }
 
     pub(super) fn edit_reports(&mut self) -> &mut Reports {

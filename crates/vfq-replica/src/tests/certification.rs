@@ -285,11 +285,87 @@ fn owner_is_overdue_only_with_two_thirds_of_the_other_owners_and_of_their_rows()
 }
 
 #[test]
-fn only_owner_with_results_is_not_overdue_while_no_certifier_attests() {
+fn only_owner_with_results_is_overdue_only_if_most_certifiers_were_able_to_attest() {
+    for (format_version, reporting_count, overdue_count) in
+        [(FormatVersion::V4, 0, 0), (FormatVersion::V5, 2, 0), (FormatVersion::V5, 3, 1)]
+    {
+        let mut registry = TestRegistry::with_versioned_certifiers(5, format_version);
+        registry.waive(build_set(1..OWNER_COUNT), u64::MAX);
+        registry.log_period();
+        registry.advance_clock(3 * PERIOD_MS);
+        assert_eq!(registry.report_all_owners(0..reporting_count), build_set(0..overdue_count));
+    }
+}
+
+/// Logs `count` periods in which all owners but 0 are attested, and all certifiers report.
+fn miss_periods(registry: &mut TestRegistry, count: usize) {
+    for _ in 0..count {
+        let (period, _) = registry.log_period();
+        registry.attest(0..3, period, build_set(1..OWNER_COUNT));
+        registry.report_all_owners(0..5);
+    }
+}
+
+#[test]
+fn results_of_an_overdue_owner_keep_a_bounded_number_of_periods() {
     let mut registry = TestRegistry::with_certifiers(5);
-    registry.waive(build_set(1..OWNER_COUNT), u64::MAX);
-    registry.log_period();
-    assert_eq!(registry.pass_deadline(), build_set([]));
+    miss_periods(&mut registry, 40);
+    let periods = registry.state().list_periods();
+    let expired = periods.filter(|&(number, ..)| registry.state().is_period_expired(number));
+    assert_eq!(Vec::from_iter(expired.map(|(.., owners)| owners.clone())), vec![build_set([0]); 7]);
+    assert_eq!(registry.list_overdue(), build_set([0]));
+}
+
+#[test]
+fn revoked_owner_keeps_no_period_and_stays_overdue_until_a_waiver() {
+    let mut registry = TestRegistry::with_certifiers(5);
+    let period = miss_deadline(&mut registry);
+    assert_eq!(registry.report_all_owners(0..5), build_set([0]));
+    registry.submit(&registry.sign_owner_change(|it| it.is_revoked = true)).unwrap();
+    for _ in 0..2 {
+        registry.advance_clock(3 * PERIOD_MS);
+    }
+    assert!(!registry.state().is_period_retained(period));
+    let restored: Replica = decode(&encode(registry.state())).unwrap();
+    assert_eq!(restored.compute_admission_digest(), registry.state().compute_admission_digest());
+
+    registry.submit(&registry.sign_owner_change(|it| it.is_revoked = false)).unwrap();
+    miss_periods(&mut registry, 1);
+    assert_eq!(registry.list_overdue(), build_set([0]));
+    registry.waive(build_set([0]), period);
+    assert_eq!(registry.list_overdue(), build_set([]));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the owner stays included")]
+fn known_issue_uncertified_owner_is_overdue_whatever_the_other_owners_do() {
+    let mut registry = TestRegistry::with_certifiers(5);
+    let (period, _) = registry.log_period();
+    registry.attest(0..5, period, build_set(3..OWNER_COUNT));
+    assert!(registry.pass_deadline().contains(OWNER), "known issue: the owner stays included");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the owner stays included")]
+fn known_issue_uncertified_owner_is_overdue_with_two_working_certifiers() {
+    let mut registry = TestRegistry::with_certifiers(5);
+    miss_deadline(&mut registry);
+    let overdue = registry.report_all_owners(0..2);
+    assert!(overdue.contains(OWNER), "known issue: the owner stays included");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the owner is released")]
+fn known_issue_owner_stays_overdue_in_a_new_epoch() {
+    let mut registry = TestRegistry::with_certifiers(5);
+    miss_deadline(&mut registry);
+    assert_eq!(registry.report_all_owners(0..5), build_set([0]));
+    let mut key_set = registry.state().catalog().key_set().body.clone();
+    key_set.sequence += 1;
+    key_set.epoch.number += 1;
+    let write = Write::InstallKeySet(registry.sign_as_steward(key_set));
+    registry.apply_write(&write).unwrap();
+    assert_eq!(registry.list_overdue(), build_set([0]), "known issue: the owner is released");
 }
 
 #[test]

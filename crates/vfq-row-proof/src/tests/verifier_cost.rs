@@ -88,16 +88,35 @@ fn stops_reading_costly_parts_after_an_invalid_one() {
     assert_eq!(verify_scans(&schema, &claim), Err(VerifyError::InvalidArgument));
 }
 
-/// Each of these has 4 or 5 bytes, and takes about 100 in memory.
-/// With a pending retraction, one segment decides how many column groups every part opens.
-#[test]
-fn stops_reading_parts_of_many_column_groups_after_an_invalid_one() {
+/// Returns 63 chunks of one column group, and one chunk of retractions with 512.
+fn build_sparse_proof() -> ScanProof<'static> {
     let group_count = 512;
     let mut retractions = build_overlapping_tree(1, 0, 0..1);
     retractions.column_groups = (0..group_count as u32).collect();
     retractions.items[0].content = ItemContent::Chunk(vec![[0; 32]; group_count].into());
     let mut proof = build_proof(vec![build_overlapping_tree(63, 0, 0..1)]);
     (proof.trees.retractions, proof.marks) = (vec![retractions], vec![[0; 32]; 64]);
+    proof
+}
+
+#[test]
+#[should_panic(expected = "known issue: the verifier reads pages that the proof lacks")]
+fn known_issue_size_of_a_proof_bounds_the_pages_that_a_verifier_reads() {
+    let (schema, scans) = (build_base_schema(), count_value(DIAGNOSIS_CODE, "A00.0"));
+    let proof = build_sparse_proof();
+    let plan = ScanPlan::new(&schema, &scans, proof.list_groups()).unwrap();
+    let page_count = proof.open_trees(&plan).map_or(0, |_| 64 * plan.column_groups.len());
+    assert!(
+        32 * page_count <= 4 * encode(&proof).len(),
+        "known issue: the verifier reads pages that the proof lacks"
+    );
+}
+
+/// Each of these has 4 or 5 bytes, and takes about 100 in memory.
+/// With a pending retraction, one segment decides how many column groups every part opens.
+#[test]
+fn stops_reading_parts_of_many_column_groups_after_an_invalid_one() {
+    let proof = build_sparse_proof();
     let (schema, cells) = (build_base_schema(), [Cells::new()]);
     let scans = [RowScan {
         filter: Predicate::TRUE,

@@ -1,5 +1,7 @@
 //! Which false values an analyst accepts from one owner, by default and with `--save`.
 
+use std::sync::atomic::Ordering;
+
 use serde_json::Value as Json;
 use vfq_client::{ExclusionReason, QueryError, QueryOptions};
 use vfq_core::base_schema::{DIAGNOSIS_CODE, DISPENSE_AMOUNT, SERVICE_DATE};
@@ -7,8 +9,10 @@ use vfq_core::state::OwnerStatus;
 use vfq_core::value::{Value, encode_date};
 
 use crate::commands::{parse_report, run_command};
-use crate::network::{CODE_SQL, GROUPED_SQL, Network, OWNER, ROW_COUNT, UNPROVED_OWNER_COUNT};
-use crate::owners::Forger;
+use crate::network::{
+    CODE_SQL, GROUPED_SQL, Network, OWNER, ROW_COUNT, UNPROVED_OWNER_COUNT, query_unproved,
+};
+use crate::owners::{EmptyResults, Forger};
 
 async fn run_query(network: &Network, flags: &str, sql: &str) -> Json {
     let arguments =
@@ -96,4 +100,37 @@ async fn saving_a_seen_answer_names_the_owner_although_it_has_reverted_its_lie()
     let expected = [(OWNER, ExclusionReason::CrossCheckFailed)];
     assert!(matches!(&error, QueryError::Unproved(owners) if *owners == expected), "{error}");
     assert_eq!(answer.list_discredited_owners(&network.session.sync().await.unwrap())[0].0, OWNER);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: an owner sets its own row")]
+async fn known_issue_owner_cannot_choose_its_row_of_a_table_by_owner() {
+    let sql = "SELECT owner_id, MAX(dispense_amount) FROM records GROUP BY 1 ORDER BY 1";
+    let mut network = Network::start(UNPROVED_OWNER_COUNT).await;
+    let expected = query_unproved(&network.session, sql).await;
+    network.corrupt_owner(Forger::new(1, DISPENSE_AMOUNT, |_| 9_999_999.into())).await;
+    query_unproved(&network.session, sql).await;
+    let options = QueryOptions { min_coverage: 1.0, ..Default::default() };
+    let result = network.session.query(sql, &options).await;
+    assert!(
+        !result.is_ok_and(|answer| answer.table() != expected.table()),
+        "known issue: an owner sets its own row"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the answers differ")]
+async fn known_issue_repeated_query_has_the_same_answer_at_the_same_roots() {
+    let sql = "SELECT COUNT(*) FROM records WHERE sex = 'F'";
+    let (mut network, is_empty) =
+        (Network::start(UNPROVED_OWNER_COUNT).await, EmptyResults::default());
+    network.corrupt_owner(is_empty.clone()).await;
+    let first = query_unproved(&network.session, sql).await;
+    is_empty.0.store(true, Ordering::SeqCst);
+    let options = QueryOptions { min_coverage: 1.0, ..Default::default() };
+    let result = network.session.query(sql, &options).await;
+    assert!(
+        !result.is_ok_and(|answer| answer.table() != first.table()),
+        "known issue: the answers differ"
+    );
 }
