@@ -7,8 +7,8 @@ use vfq_core::sync::PrefixProof;
 use vfq_protocol::RequestError;
 use vfq_protocol::certification::{AttestationRequest, MAX_ATTESTED_ROUNDS};
 
-use crate::archive::split_bundle;
 use crate::archive::tile_reader::TileReader;
+use crate::archive::{Archive, split_bundle};
 use crate::state_machine::SealedLog;
 
 /// The size at which a response omits one certifier's further attestations, so that a dishonest one
@@ -19,10 +19,10 @@ const PROOF_BYTES: usize = 2 << 10;
 
 pub(super) fn prove_attestations(
     log: &SealedLog,
+    archive: &Archive,
     AttestationRequest { rounds, known_sizes }: &AttestationRequest,
 ) -> Result<AttestationProofs, RequestError> {
-    let archive = log.archive.include_cold_storage();
-    let (size, tiles) = (log.get_size(), TileReader::new(&archive));
+    let (size, tiles) = (log.get_size(), TileReader::new(archive));
     if rounds.len().max(known_sizes.len()) > MAX_ATTESTED_ROUNDS {
         let reason = format!("rounds or known_sizes has more than {MAX_ATTESTED_ROUNDS} elements");
         return Err(RequestError::Invalid(reason));

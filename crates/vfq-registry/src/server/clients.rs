@@ -174,8 +174,9 @@ async fn get_attestations(
 ) -> RequestResult {
     let guard = lock.lock_owned().await;
     let log = driver.get_latest_log().ok_or_else(build_out_of_service_error)?;
-    let proofs =
-        tokio::task::spawn_blocking(move || (prove_attestations(&log, &request), guard).0).await;
+    let archive = log.archive.clone();
+    let prove = move |archive: &_| (prove_attestations(&log, archive, &request), &guard).0;
+    let proofs = archive.run_read(prove).await;
     Ok(Response::Attestations(proofs.map_err(|_| build_out_of_service_error())??.into()))
 }
 
@@ -225,9 +226,9 @@ async fn prove_consistency(driver: &DriverHandle, old_size: u64, new_size: u64) 
             "new_size {new_size} exceeds the node's tree size {tree_size}"
         )));
     }
-    let archive = log.archive.include_cold_storage();
-    let prove = move || PrefixProof::build(&TileReader::new(&archive), old_size, new_size);
-    let proof = tokio::task::spawn_blocking(prove).await;
+    let prove =
+        move |archive: &_| PrefixProof::build(&TileReader::new(archive), old_size, new_size);
+    let proof = log.archive.run_read(prove).await;
     Ok(Response::Consistency(proof.map_err(|_| build_out_of_service_error())??))
 }
 
