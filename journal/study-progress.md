@@ -31,8 +31,27 @@ A slow link is the same problem for one result, which cannot be divided. After a
 round's timers stand still during transfers, for 15 s and then twice as long each time. Without a bound, one coordinator could hold a
 round open by trickling bytes. The coordinator also had to change: the log proof waited behind its blocks, which ended the subscription after 10 s.
 
+## Measurements
+
+Each run had separate processes on one heavily loaded machine: five owners, one of them limited to 500 scans a minute, two coordinators and five
+certifiers. At random, one of those was killed, paused or given a new key. Each study had 720 statements, ended in its first run, and had DuckDB's values.
+
+| Largest owner | Cohorts | Period | Faults | Time |
+| --- | --- | --- | --- | --- |
+| 300,000 rows, two seeds | 20 | 15 s | 16 | Under 240 s, with the setup |
+| 8 million | 4 | 15 s | One every 12 s or so, for 400 s | 608 s, with the setup |
+| 50 million | 2 | 120 s | 19, none at that owner | 824 s, mostly its two row proofs |
+
+The first attempt stalled, for a sixth cause: an owner declined some of a batch's row proofs for its backlog, and the client then cancelled the others.
+Eight busy pins had a second cause too, [in the leader](bugs/pins-wait-for-minutes.md).
+
+With 30 owners and killed certifiers and coordinators, an owner with one false record was suspended, and the Certified count was true in both runs.
+Without faults, 2,000 statements at 200 owners took 24 s against 27 s before, with equal processor time. The file had 4.2 MB against 3.8 MB. That is one run each.
+
 ## What remains
 
 - Row proofs are stored only with their whole batch.
 - One scan that exceeds an owner's 5 s, or the burst of its upload limit, fails as it does alone.
+- A row proof starts again after its owner restarts, or a coordinator is replaced. One that takes over 900 s needs a longer `--timeout`.
+- Coordinators count the wait of a row proof for its pin's turn as a delay of the owner.
 - A waived result is asked for again only once its period has expired.
