@@ -165,6 +165,26 @@ async fn reads_a_replaced_root_from_the_log_for_the_analyst_and_the_owner() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: the root needs its log entry")]
+async fn known_issue_restarted_coordinator_finds_a_replaced_root_without_its_log_entry() {
+    let network = crate::fixture::Network::start(1);
+    let target = network.registry.lock().log.state().get_owner(OwnerId(0)).unwrap().get_root_id();
+    network.registry.lock().log.publish_root(OwnerId(0), 2).unwrap();
+    let host = network.prepare_host(0);
+    let coordinator = host.start_coordinator().await;
+    run_with_timeout(coordinator.wait_until_serving()).await;
+    let (mut owner, link) = (MockOwner::connect(&host, 0).await, host.connect("analyst", 0));
+    let request = RowProofRequest::new(&[], vec![target], Priority::Save);
+    let mut outcomes = link.send_request(Request::ProveRows(request));
+    tokio::select! {
+        _ = owner.receive_command() => {}
+        (_, outcome) = receive_outcome(&mut outcomes) => {
+            assert_ne!(outcome, RowProofOutcome::Busy, "known issue: the root needs its log entry");
+        }
+    }
+}
+
+#[tokio::test]
 async fn waits_for_a_part_whose_bytes_arrive_slowly() {
     let (_network, host, _coordinator) = start_network(1).await;
     // The part takes 7 s.
