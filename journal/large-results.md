@@ -37,6 +37,8 @@ were refused. The script does not print whether the session or the owners' backl
   next query. A query that turns out to congest those connections now keeps them, and the session opens new ones. The queries that have already started still wait.
 - **That an interval without bytes is an outage.** A slow link delivers whole records, so skipping those intervals doubled the rate, and the refusal came after 10 s.
 - **That a result has until the round expires.** A lane gives up a coordinator's frame after 7 s. So the size forbids a repeat once the round has lasted 5 s.
+- **That a query shares the link only with those on its connections.** After a replacement, the earlier connections still take half of the link. A query that was alone on the new
+  ones measured half the rate, and was refused. So sharing is read from the windows, and [a requeue](bugs/expired-round-keeps-its-window.md) does not depend on the predicted time.
 
 ## What remains
 

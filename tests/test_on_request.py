@@ -4,12 +4,15 @@ build in VFQ_TEST_BINARY."""
 import json
 import os
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
+import psycopg
 import pytest
 from known_issues.load import start_cluster
 from known_issues.network import COUNT_SQL, Network
+from known_issues.slow_links import TABLE_SQL, create_slow_network
 
 pytestmark = pytest.mark.skipif(
     os.environ.get("VFQ_TEST_ON_REQUEST") != "1", reason="slow, or needs a quiet machine"
@@ -53,6 +56,20 @@ def test_large_results_do_not_delay_the_counts_of_their_session(network):
     assert len(latencies) == len(counts) and max(latencies) <= 5000
     # A table's row proofs take 7 s to verify, so most tables are refused.
     assert sum(sample["class"] == "table" for sample in verified) >= 5
+
+
+def test_first_batch_on_a_slow_link_waits(network):
+    create_slow_network(network, 2, "proxy", table_seconds=3.5)
+    address, table_count = network.start_proxy(), 8
+
+    def run_query(index):
+        with psycopg.connect(address, autocommit=True) as connection:
+            connection.execute("SET vfq.max_unproved_share = 1")
+            connection.execute(TABLE_SQL.format(index + 1))
+
+    with ThreadPoolExecutor(table_count) as executor:
+        futures = [executor.submit(run_query, index) for index in range(table_count)]
+    assert [error for future in futures if (error := future.exception())] == []
 
 
 def test_most_frequent_codes_do_not_download_every_cell(network):

@@ -5,4 +5,4 @@
 - **Cause:** A window began at 8 MiB whatever the link. A result that took under a second of it also counted as one on 100 Mbit/s.
 - **Fix:** A window holds 2 MiB until its first result, whose cost then counts in full. One saturated interval gives a rate.
 - **Tests:** `window_is_small_until_a_result_shows_its_cost`, `link_time_follows_a_single_saturated_interval`.
-- **Cost:** The first results of a class overlap less. The repeat of an expired round still keeps its share of the window, so a much slower link, or one that slows down, can fail a batch.
+- **Cost:** The first results of a class overlap less. A much slower link needed [another fix](expired-round-keeps-its-window.md).

@@ -1,16 +1,11 @@
-"""Open bugs of an analyst whose link is slow."""
+"""A network whose analyst has a slow link."""
 
 import socket
 import subprocess
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
-
-import psycopg
-
-from . import declare_issue
 
 TABLE_SQL = (
     "SELECT diagnosis_code, age, SUM(dispense_amount) FROM records "
@@ -66,23 +61,3 @@ def create_slow_network(network, owner_count, process_name, table_seconds):
     network.ingest_claims(100_000)
     answer = network.require_answer(TABLE_SQL.format(0), "--max-unproved-share=1")
     SlowLink(network, process_name, answer["stats"]["answer_bytes"] / table_seconds)
-
-
-@declare_issue(
-    r"^[1-9]\d* of \d+ tables failed.*unavailable: .*(did not arrive|no logged result)",
-    on_request="slow",
-)
-def known_issue_first_batch_on_a_slow_link_waits(network, is_control):
-    """The first window assumes a faster link, and the repeats of its queries stay in it."""
-    create_slow_network(network, 2, "proxy", table_seconds=3.5)
-    address, table_count = network.start_proxy(), 8
-
-    def run_query(index):
-        with psycopg.connect(address, autocommit=True) as connection:
-            connection.execute("SET vfq.max_unproved_share = 1")
-            connection.execute(TABLE_SQL.format(index + 1))
-
-    with ThreadPoolExecutor(1 if is_control else table_count) as executor:
-        futures = [executor.submit(run_query, index) for index in range(table_count)]
-    errors = [error for future in futures if (error := future.exception())]
-    return not errors, f"{len(errors)} of {table_count} tables failed: {errors}"

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::Instant;
 use vfq_core::assignment::{MAX_COORDINATORS_PER_OWNER, select_coordinators};
 use vfq_core::ids::OwnerId;
@@ -23,6 +24,7 @@ pub(crate) struct Coordinators {
     link_options: LinkOptions,
     bootstrap_endpoints: Mutex<Vec<Endpoint>>,
     table: Mutex<Arc<RoutingTable>>,
+    links_reopened: Notify,
 }
 
 /// The coordinators of one registry state.
@@ -53,6 +55,7 @@ impl Coordinators {
             link_options,
             bootstrap_endpoints: Mutex::new(bootstrap_endpoints),
             table: Mutex::default(),
+            links_reopened: Notify::new(),
         };
         let peers = coordinators.connect_peers(Vec::new(), &[]);
         *coordinators.table.lock() = Arc::new(RoutingTable { peers, ..RoutingTable::default() });
@@ -74,6 +77,23 @@ impl Coordinators {
         let enrolled = table.get_enrolled_peers().iter().map(|peer| peer.link.endpoint().clone());
         let (peers, routes) = (self.connect_peers(enrolled.collect(), &[]), table.routes.clone());
         *table = Arc::new(RoutingTable { peers, routes, ..**table });
+        self.links_reopened.notify_waiters();
+    }
+
+    /// Runs `request` on the table, and restarts it after each [`Self::reopen_links`], because its
+    /// reply would wait behind the results that congest the earlier links.
+    pub async fn run_on_current_links<F: Future>(
+        &self,
+        request: impl Fn(Arc<RoutingTable>) -> F,
+    ) -> F::Output {
+        loop {
+            let links_reopened = self.links_reopened.notified();
+            tokio::select! {
+                biased;
+                output = request(self.get_table()) => return output,
+                () = links_reopened => {}
+            }
+        }
     }
 
     /// Removes the configured coordinators whose keys `fresh_state` does not list.

@@ -1,17 +1,16 @@
 //! Runs a request that any coordinator can serve, so that no single coordinator can block it.
 
 use std::collections::VecDeque;
-use std::pin::pin;
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 use vfq_net::hedge::{HedgeEvent, HedgedAttempts, TransferTimer};
 use vfq_net::{Link, LinkError, Refusal};
 use vfq_protocol::RequestError;
 
 use crate::QueryError;
-use crate::coordinators::RoutingTable;
+use crate::coordinators::{Peer, RoutingTable};
 
 /// The most coordinators that work on one request at once, unless it is exhaustive.
 const MAX_CONCURRENT_ATTEMPTS: usize = 3;
@@ -42,7 +41,7 @@ pub(crate) async fn ask_any_coordinator<T, F: Future<Output = Result<T, QueryErr
     timeouts: Timeouts,
     attempt: impl Fn(Link) -> F,
 ) -> Result<T, QueryError> {
-    run_attempts(table, operation, timeouts, Link::is_receiving, attempt).await
+    run_attempts(table, operation, timeouts, Link::is_receiving, |_| (), attempt).await
 }
 
 /// [`ask_any_coordinator`] for a request that a coordinator answers at once. One that is silent until
@@ -53,31 +52,23 @@ pub(crate) async fn ask_responsive_coordinator<T, F: Future<Output = Result<T, Q
     timeouts: Timeouts,
     attempt: impl Fn(Link) -> F,
 ) -> Result<T, QueryError> {
-    let attempt = &attempt;
-    let run_attempt = |link: Link| async move {
-        let mut call = pin!(attempt(link.clone()));
-        if let Ok(result) = timeout(timeouts.hedge_delay, &mut call).await {
-            return result;
-        }
-        let peer = table.peers.iter().find(|peer| peer.link.endpoint() == link.endpoint());
-        peer.filter(|_| !link.is_receiving()).into_iter().for_each(|peer| peer.demote());
-        call.await
-    };
-    ask_any_coordinator(table, operation, timeouts, run_attempt).await
+    run_attempts(table, operation, timeouts, Link::is_receiving, Peer::demote, attempt).await
 }
 
 /// [`ask_any_coordinator`], where `has_reply` tells whether a link's reply is arriving or is being
-/// processed.
+/// processed. At each hedge, `on_silence` gets the peers that have had no reply for a hedge delay.
 pub(crate) async fn run_attempts<T, F: Future<Output = Result<T, QueryError>>>(
     table: &RoutingTable,
     operation: &str,
     timeouts: Timeouts,
     has_reply: impl Fn(&Link) -> bool + Copy,
+    on_silence: impl Fn(&Peer),
     attempt: impl Fn(Link) -> F,
 ) -> Result<T, QueryError> {
     let start = Instant::now();
     let mut queue: VecDeque<_> = order_peers(table).map(|index| (index, start)).collect();
     let mut errors: Vec<Option<QueryError>> = table.peers.iter().map(|_| None).collect();
+    let mut request_times = vec![start; table.peers.len()];
     let mut attempts = HedgedAttempts::new(timeouts.hedge_delay, timeouts.total);
     let (attempt, mut concurrency) = (&attempt, 1);
 
@@ -85,6 +76,7 @@ pub(crate) async fn run_attempts<T, F: Future<Output = Result<T, QueryError>>>(
         while attempts.pending_peers().len() < concurrency
             && let Some((index, not_before)) = queue.pop_front()
         {
+            request_times[index] = not_before.max(Instant::now());
             attempts.start_attempt(index, async move {
                 if not_before > Instant::now() {
                     sleep_until(not_before).await;
@@ -106,6 +98,11 @@ pub(crate) async fn run_attempts<T, F: Future<Output = Result<T, QueryError>>>(
             HedgeEvent::Timeout => break,
             HedgeEvent::HedgeDue => {
                 let pending_peers = attempts.pending_peers();
+                for &index in pending_peers.iter().filter(|&&index| !has_peer_reply(index)) {
+                    if request_times[index].elapsed() >= timeouts.hedge_delay {
+                        on_silence(&table.peers[index]);
+                    }
+                }
                 if timeouts.is_exhaustive && !pending_peers.iter().copied().any(has_peer_reply) {
                     concurrency = 2 * pending_peers.len();
                 } else if concurrency < MAX_CONCURRENT_ATTEMPTS {
@@ -222,7 +219,7 @@ mod tests {
             }
             Ok(start.elapsed().as_millis())
         };
-        run_attempts(&table, "test", timeouts, is_link_receiving, attempt).await.ok()
+        run_attempts(&table, "test", timeouts, is_link_receiving, |_| (), attempt).await.ok()
     }
 
     #[tokio::test(start_paused = true)]
@@ -250,6 +247,20 @@ mod tests {
             ask_responsive_coordinator(&table, "test", TIMEOUTS, attempt).await.unwrap();
         }
         assert!(start.elapsed() < 2 * TIMEOUTS.hedge_delay && table.peers[1].is_healthy());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn coordinator_that_is_asked_just_before_the_hedge_is_not_demoted() {
+        let socket = TcpListener::bind("127.0.0.1:0").unwrap();
+        let table = RoutingTable::connect_silent_peers(&socket, 2);
+        table.peers.iter().for_each(|peer| peer.link.set_stalled(true));
+        let results = Mutex::new(vec![Ok(()), Err(QueryError::Unavailable(String::new()))]);
+        let attempt = async |_| {
+            tokio::time::sleep(TIMEOUTS.hedge_delay * 3 / 4).await;
+            results.lock().pop().unwrap()
+        };
+        ask_responsive_coordinator(&table, "test", TIMEOUTS, attempt).await.unwrap();
+        assert!(table.peers.iter().all(|peer| peer.is_healthy()));
     }
 
     #[tokio::test(start_paused = true)]

@@ -22,7 +22,7 @@ use vfq_verify::{
 use crate::QueryError;
 use crate::blocking::run_blocking;
 use crate::clock::{Clock, measure_cpu_time};
-use crate::coordinators::Coordinators;
+use crate::coordinators::{Coordinators, RoutingTable};
 use crate::failover::{Timeouts, ask_responsive_coordinator, run_attempts};
 use crate::log_window::{LogWindow, Operation};
 use crate::session_file::{FORK_EVIDENCE_FORMAT, SessionFile};
@@ -294,7 +294,9 @@ impl Synchronizer {
         };
         let timeouts =
             Timeouts { hedge_delay: HEDGE_DELAY, total: self.timeout, is_exhaustive: false };
-        let table = self.coordinators.get_table();
+        let request_proof = |table: Arc<RoutingTable>| async move {
+            ask_responsive_coordinator(&table, "no consistency proof", timeouts, attempt).await
+        };
         let is_proved_locally = async {
             let proof = self.log_window.prove_consistency(shorter.size(), longer.size()).await;
             matches!(ForkEvidence::detect(shorter, longer, &proof), Ok(None))
@@ -302,7 +304,7 @@ impl Synchronizer {
         tokio::select! {
             biased;
             true = is_proved_locally => Ok(()),
-            result = ask_responsive_coordinator(&table, "no consistency proof", timeouts, attempt) => result,
+            result = self.coordinators.run_on_current_links(request_proof) => result,
         }
     }
 
@@ -380,13 +382,15 @@ impl Synchronizer {
         // Before the first sync, the table may list any number of revoked coordinators.
         let is_exhaustive = self.get_latest().is_none();
         let timeouts = Timeouts { hedge_delay, total: self.timeout, is_exhaustive };
-        let table = self.coordinators.get_table();
         // A hedged update is verified only if the one before it is invalid.
         let verification_lock = tokio::sync::Mutex::new(());
         let attempt = |link| self.request_update(link, known, &verification_lock);
         // On a busy machine, more updates would only slow the verification of the first.
         let has_reply = |link: &Link| link.is_receiving() || verification_lock.try_lock().is_err();
-        run_attempts(&table, "no fresh checkpoint", timeouts, has_reply, attempt).await
+        let request_state = |table: Arc<RoutingTable>| async move {
+            run_attempts(&table, "no fresh checkpoint", timeouts, has_reply, |_| (), attempt).await
+        };
+        self.coordinators.run_on_current_links(request_state).await
     }
 
     async fn request_update(

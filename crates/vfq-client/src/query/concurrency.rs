@@ -49,7 +49,7 @@ pub(super) struct SizeClass {
 
 /// A query's share of its window.
 pub(super) struct Permit {
-    _share: OwnedSemaphorePermit,
+    share: OwnedSemaphorePermit,
     estimated_bytes: f64,
     cost_factor: Arc<Mutex<Option<f64>>>,
     /// The time that the results have taken of the link.
@@ -83,6 +83,17 @@ impl ConcurrencyLimit {
         class.expect("the last class has no bound")
     }
 
+    /// Returns whether a query other than that of `permit` occupies its window or one of larger results.
+    pub(super) fn has_competitor(&self, permit: &Permit) -> bool {
+        let classes = self
+            .classes
+            .iter()
+            .skip_while(|class| !Arc::ptr_eq(&class.window, permit.share.semaphore()));
+        let used_bytes =
+            classes.map(|class| WINDOW_BYTES as usize - class.window.available_permits());
+        used_bytes.sum::<usize>() > permit.share.num_permits()
+    }
+
     /// Waits until results of `estimated_bytes` fit into the window of their class.
     pub(super) async fn acquire_permit(&self, estimated_bytes: u64) -> Result<Permit, QueryError> {
         let class = self.find_class(estimated_bytes);
@@ -96,7 +107,7 @@ impl ConcurrencyLimit {
         };
         let share = class.backlog.wait_for_admission(self.queries.len(), admission).await?;
         Ok(Permit {
-            _share: share.expect("the semaphore stays open"),
+            share: share.expect("the semaphore stays open"),
             estimated_bytes,
             cost_factor: class.cost_factor.clone(),
             link_time: Duration::ZERO,
@@ -105,12 +116,33 @@ impl ConcurrencyLimit {
     }
 }
 
+impl Permit {
+    /// Returns whether the window admits no other query beside this one.
+    pub fn fills_window(&self) -> bool {
+        self.share.num_permits() == WINDOW_BYTES as usize
+    }
+
+    /// Releases the share of a query whose results, which take `link_time` by themselves, did not
+    /// arrive beside others. The window then holds at most half as many such queries.
+    pub fn shrink_window(mut self, link_time: Duration) {
+        let doubled_factor = 2.0 * self.share.num_permits() as f64 / self.estimated_bytes;
+        let factor = self.compute_cost_factor(link_time).max(doubled_factor);
+        // The incomplete results would understate the cost.
+        self.link_time = Duration::ZERO;
+        let mut cost_factor = self.cost_factor.lock();
+        *cost_factor = Some(cost_factor.unwrap_or(1.0).max(factor));
+    }
+
+    fn compute_cost_factor(&self, time: Duration) -> f64 {
+        time.div_duration_f64(WINDOW_TIME).min(1.0) * f64::from(WINDOW_BYTES) / self.estimated_bytes
+    }
+}
+
 impl Drop for Permit {
     fn drop(&mut self) {
         // A query without results says nothing about their cost.
         if !self.link_time.is_zero() {
-            let share = self.link_time.max(self.processing_time).div_duration_f64(WINDOW_TIME);
-            let sample = share.min(1.0) * f64::from(WINDOW_BYTES) / self.estimated_bytes;
+            let sample = self.compute_cost_factor(self.link_time.max(self.processing_time));
             let mut cost_factor = self.cost_factor.lock();
             *cost_factor = Some(cost_factor.unwrap_or(sample).midpoint(sample).max(1.0));
         }
@@ -153,6 +185,32 @@ mod tests {
     async fn window_is_small_until_a_result_shows_its_cost() {
         let count_permits = |bytes| fill_window(&ConcurrencyLimit::default(), bytes).len();
         assert_eq!([2 << 20, 512 << 10, 128 << 10, 100].map(count_permits), [1, 4, 16, 64]);
+    }
+
+    #[tokio::test]
+    async fn expired_queries_halve_their_window_once_or_fit_it_to_their_link_time() {
+        let limit = ConcurrencyLimit::default();
+        let expire_window = |link_time_ms| {
+            let permits = fill_window(&limit, 128 << 10);
+            let sizes = (permits.len(), permits[0].fills_window());
+            for mut permit in permits {
+                permit.link_time = Duration::from_millis(1);
+                permit.shrink_window(Duration::from_millis(link_time_ms));
+            }
+            sizes
+        };
+        let expected = [(16, false), (8, false), (2, false), (1, true)];
+        assert_eq!([0, 1_000, 0, 0].map(expire_window), expected);
+    }
+
+    #[tokio::test]
+    async fn only_results_of_the_same_or_a_larger_class_are_competitors() {
+        for (other_bytes, expected) in [(100, false), (200 << 10, true), (2 << 20, true)] {
+            let limit = ConcurrencyLimit::default();
+            let permit = limit.acquire_permit(200 << 10).await.unwrap();
+            let _other = limit.acquire_permit(other_bytes).await.unwrap();
+            assert_eq!(limit.has_competitor(&permit), expected, "{other_bytes}");
+        }
     }
 
     #[tokio::test]

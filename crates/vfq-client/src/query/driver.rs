@@ -54,6 +54,14 @@ pub(super) struct Contributions {
 /// Receives the state and the verifier of a round at its start, and as its results arrive.
 pub(super) type RoundCallback<'a> = &'a mut (dyn FnMut(&VerifiedState, &AnswerVerifier) + Send);
 
+/// How a query leaves its window, unless it fails.
+enum Outcome {
+    Complete(Box<Contributions>),
+    /// The session's other results have kept its own from the link, so it waits unsent again. The
+    /// value is the [`Contributions::first_state`] of its requests.
+    Requeued(VerifiedState),
+}
+
 struct SentRequest<'a> {
     _registration: Registration<'a>,
     /// The session's state at the first attempt. A later one can have passed the request's round.
@@ -88,6 +96,9 @@ struct Driver<'a> {
     machine: Arc<Mutex<QueryMachine>>,
     permit: Permit,
     forecast: Forecast,
+    start: Instant,
+    /// Whether the connections have been saturated while other results of the session were due.
+    has_shared_link: bool,
     /// The results at a pin need not arrive within one round.
     is_pinned: bool,
     clock: MachineClock,
@@ -116,6 +127,25 @@ impl Session {
         stats: &mut AnswerStats,
         on_round: RoundCallback<'_>,
     ) -> Result<Contributions, QueryError> {
+        let mut earliest_state = None;
+        // Each repeat doubles the query's share of its window, and one that fills it is not requeued.
+        loop {
+            match self.run_in_window(plan.clone(), stats, on_round).await? {
+                Outcome::Complete(contributions) => {
+                    let first_state = earliest_state.unwrap_or(contributions.first_state);
+                    return Ok(Contributions { first_state, ..*contributions });
+                }
+                Outcome::Requeued(state) => earliest_state = earliest_state.or(Some(state)),
+            }
+        }
+    }
+
+    async fn run_in_window(
+        &self,
+        plan: QueryPlan,
+        stats: &mut AnswerStats,
+        on_round: RoundCallback<'_>,
+    ) -> Result<Outcome, QueryError> {
         let join_start = Some(Instant::now());
         self.prepare_queries().await;
         let permit = self.concurrency_limit().acquire_permit(plan.result_bytes).await?;
@@ -141,12 +171,14 @@ impl Session {
         let (requests, joins, calls, history_checks, received, adopted, retry_times) =
             Default::default();
         let session = self;
-        let driver = Driver {
+        let mut driver = Driver {
             session,
             subscriptions,
             machine: Arc::new(machine.into()),
             permit,
             forecast: Forecast::new(start),
+            start: start.into(),
+            has_shared_link: false,
             is_pinned,
             clock: MachineClock { last_read_time, lag: Duration::ZERO, max_lag },
             stats,
@@ -161,7 +193,14 @@ impl Session {
             adopted,
             retry_times,
         };
-        let contributions = driver.run(notices).await?;
+        let result = driver.run(notices).await;
+        if let Ok(Err(error)) | Err(error) = &result
+            && matches!(error, QueryError::Unavailable(_) | QueryError::Overloaded(_))
+            && driver.can_requeue()
+        {
+            return driver.requeue().await;
+        }
+        let contributions = driver.finish(result?).await?;
         // A round at a pin also ends while its results are still arriving.
         if is_pinned && contributions.has_saturated_link {
             self.replace_connections(subscriptions);
@@ -169,7 +208,7 @@ impl Session {
             lease.is_drained =
                 self.synchronizer().get_age(&contributions.timed_state) < MAX_CHECKPOINT_AGE;
         }
-        Ok(contributions)
+        Ok(Outcome::Complete(contributions.into()))
     }
 
     pub(crate) async fn renew_openings(self, round: RoundId) {
@@ -184,15 +223,16 @@ impl Session {
 }
 
 impl Driver<'_> {
+    /// Returns the machine's result, unless the session's history or the forecast ends it earlier.
     async fn run(
-        mut self,
+        &mut self,
         mut notices: mpsc::UnboundedReceiver<(PublicKey, Notice)>,
-    ) -> Result<Contributions, QueryError> {
+    ) -> Result<Result<Box<AnswerVerifier>, QueryError>, QueryError> {
         loop {
             self.report_transfers();
             while let Some(action) = self.call_machine(QueryMachine::poll_action) {
                 if let Some(result) = self.perform_action(action) {
-                    return self.finish(result).await;
+                    return Ok(result);
                 }
             }
             self.report_round();
@@ -264,6 +304,8 @@ impl Driver<'_> {
             Action::Join { coordinator, backup, digest, request } => {
                 if let Err(error) = self.forecast.check_repeat(Instant::now().into_std()) {
                     return Some(Err(error));
+                } else if self.start.elapsed() > MAX_CHECKPOINT_AGE / 2 && self.can_requeue() {
+                    return Some(Err(QueryError::Overloaded("the link is saturated".into())));
                 }
                 self.join_start.get_or_insert_with(Instant::now);
                 let sent = self.requests.entry(digest).or_insert_with(|| {
@@ -347,14 +389,45 @@ impl Driver<'_> {
         None
     }
 
+    /// Returns whether the results have shared a saturated link, which a smaller window prevents.
+    fn can_requeue(&self) -> bool {
+        !self.is_pinned
+            && self.has_shared_link
+            && self.forecast.has_saturated_link()
+            && !self.permit.fills_window()
+    }
+
+    /// Gives up the connections, which still carry the round's results, and the share of the window.
+    async fn requeue(mut self) -> Result<Outcome, QueryError> {
+        self.session.replace_connections(self.subscriptions);
+        self.finish_history_checks().await?;
+        let first_state = self.find_first_state();
+        self.permit.shrink_window(self.forecast.predict_link_time());
+        Ok(Outcome::Requeued(first_state))
+    }
+
+    async fn finish_history_checks(&mut self) -> Result<(), QueryError> {
+        while let Some(check) = self.history_checks.pop_front() {
+            check.await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the latest state at which no owner had seen the scans.
+    fn find_first_state(&self) -> VerifiedState {
+        // A request whose round never arrived may still have shown owners the scans.
+        let known_states = self.requests.values().map(|request| &request.known);
+        let earlier = known_states.filter(|_| self.requests.len() > self.adopted.len());
+        let first_state = earlier.min_by_key(|state| state.tree_size());
+        first_state.unwrap_or_else(|| &self.adopted[0].state).clone()
+    }
+
     async fn finish(
         mut self,
         result: Result<Box<AnswerVerifier>, QueryError>,
     ) -> Result<Contributions, QueryError> {
         self.permit.link_time = self.forecast.compute_link_time();
-        for check in self.history_checks {
-            check.await?;
-        }
+        self.finish_history_checks().await?;
         let verifier = *result.map_err(|error| match error {
             QueryError::Fork { evidence, .. } => self.session.synchronizer().stop_session(evidence),
             error => error,
@@ -369,11 +442,7 @@ impl Driver<'_> {
                 peer.demote();
             }
         }
-        // A request whose round never arrived may still have shown owners the scans.
-        let known_states = self.requests.values().map(|request| &request.known);
-        let earlier = known_states.filter(|_| self.requests.len() > self.adopted.len());
-        let first_state = earlier.min_by_key(|state| state.tree_size());
-        let first_state = first_state.unwrap_or(&self.adopted[0].state).clone();
+        let first_state = self.find_first_state();
         let timed_state = self.adopted.pop().expect("an answer has a round");
         let round = RoundId::from_checkpoint_size(timed_state.state.tree_size());
         let renewal =
@@ -492,7 +561,10 @@ impl Driver<'_> {
         if now < self.forecast.get_next_sample_time() {
             return Ok(());
         }
-        self.forecast.record_sample(now, self.subscriptions.sample_links());
+        let sample = self.subscriptions.sample_links();
+        self.has_shared_link |=
+            sample.is_saturated && self.session.concurrency_limit().has_competitor(&self.permit);
+        self.forecast.record_sample(now, sample);
         self.permit.link_time = self.forecast.compute_link_time();
         // The estimate was too low for this link.
         if self.forecast.is_congesting() {

@@ -138,10 +138,14 @@ impl Forecast {
 
     /// Returns the time that the updates so far would take of the link by themselves.
     pub fn compute_link_time(&self) -> Duration {
-        // Unlike a refusal, a smaller window needs no certainty about the rate.
-        let highest_rate = || self.link_rates.iter().copied().reduce(f64::max);
-        let rate = self.find_median_rate().or_else(highest_rate).unwrap_or(ASSUMED_LINK_RATE);
-        Duration::from_secs_f64(self.received_bytes as f64 / rate)
+        Duration::from_secs_f64(self.received_bytes as f64 / self.estimate_link_rate())
+    }
+
+    /// Returns the time that all results would take of the link by themselves, as far as it is known.
+    pub fn predict_link_time(&self) -> Duration {
+        let size_bytes = self.predict_results().map_or(0.0, |(_, size_bytes)| size_bytes);
+        let seconds = size_bytes / self.estimate_link_rate();
+        Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX)
     }
 
     /// Returns whether the link has been the bottleneck for a second in all.
@@ -216,6 +220,12 @@ impl Forecast {
         let start = Lane::ALL.into_iter().flat_map(list_transfers).map(|it| it.start).min()?;
         let owner_bytes: f64 = Lane::ALL.into_iter().map(predict_lane).sum();
         Some((start, owner_bytes * round.owner_count as f64))
+    }
+
+    /// Unlike a refusal, a smaller window needs no certainty about the rate.
+    fn estimate_link_rate(&self) -> f64 {
+        let highest_rate = || self.link_rates.iter().copied().reduce(f64::max);
+        self.find_median_rate().or_else(highest_rate).unwrap_or(ASSUMED_LINK_RATE)
     }
 
     fn find_median_rate(&self) -> Option<f64> {

@@ -43,8 +43,9 @@ impl EarlyRequests {
             let (tree_size, next_pending_share) = (state.tree_size(), Some(1.0));
             *self = Self { tree_size, next_pending_share, ..Self::default() };
         }
+        let Some(next_pending_share) = self.next_pending_share else { return };
         let pending_share = verifier.compute_pending_share();
-        if Some(pending_share) > self.next_pending_share {
+        if pending_share > next_pending_share {
             return;
         }
         let next_share = MAX_PENDING_SHARE.min(pending_share / PENDING_SHARE_DIVISOR);

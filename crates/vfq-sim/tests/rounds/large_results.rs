@@ -52,7 +52,11 @@ async fn connect_slow_session(network: &Network, sql: &str, seconds: u64) -> Ses
     let size_bytes = answer.stats.answer_bytes;
     assert!(size_bytes > 1_000_000, "{sql} has only {size_bytes} bytes");
     network.probe.evaluations.send_replace(Vec::new());
-    let link_shape = Some(LinkShape::new(Duration::ZERO, None, Some(8 * size_bytes / seconds)));
+    connect_at_rate(network, size_bytes / seconds).await
+}
+
+async fn connect_at_rate(network: &Network, bytes_per_second: u64) -> Session {
+    let link_shape = Some(LinkShape::new(Duration::ZERO, None, Some(8 * bytes_per_second)));
     let options = SessionOptions { link_shape, ..Default::default() };
     Session::connect_with(&network.cluster.directory.get_analyst_config(1), options).await.unwrap()
 }
@@ -71,7 +75,13 @@ async fn counts_overtake_a_large_result_of_their_session() {
                 sleep(Duration::from_millis(delay_ms)).await;
                 session.query(SQL, &options).await.unwrap();
             };
-            join_all([1_500, 1_600, 1_700, 1_800, 1_900].map(run_count)).await;
+            let counts = join_all([1_500, 1_600, 1_700, 1_800, 1_900].map(run_count));
+            // Like a periodic sync, this one starts on the congested connection, and queries share it.
+            let sync = async {
+                sleep(Duration::from_millis(100)).await;
+                session.sync().await.unwrap();
+            };
+            tokio::join!(counts, sync);
             // A count that has waited for the large result could still be verified before it.
             sleep(Duration::from_millis(500)).await;
         };
@@ -97,6 +107,23 @@ async fn result_that_cannot_arrive_in_time_is_refused_after_one_request() {
         assert_eq!(network.probe.evaluations.borrow().len(), OWNER_COUNT as usize);
         assert_eq!(session.query(SQL, &options).await.unwrap().stats.round_count, 1);
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn first_batch_that_outlasts_its_rounds_waits_unsent_again() {
+    let (network, options) = (start_network(None).await, skip_row_proofs(1.0));
+    let build_sql = |index| {
+        format!(
+            "SELECT diagnosis_code, age, COUNT(*) FROM records WHERE days_supply IS NULL OR \
+             days_supply <> {index} GROUP BY ALL"
+        )
+    };
+    let expected = network.session.query(&build_sql(400), &options).await.unwrap();
+    let session = connect_at_rate(&network, expected.stats.answer_bytes / 4).await;
+    let run_query = async |index| session.query(&build_sql(index), &options).await.unwrap();
+    let answers = join_all((401..409).map(run_query)).await;
+    assert!(answers.iter().all(|answer| answer.table() == expected.table()));
+    assert!(answers.iter().any(|answer| answer.stats.round_count > 1));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
