@@ -48,6 +48,25 @@ def test_settings_follow_transactions(connection, statements, expected):
     assert connection.execute(f"SHOW {SETTING}").fetchone() == (expected,)
 
 
+@pytest.mark.parametrize(
+    ("statements", "is_prepared", "expected"),
+    [
+        (["SET LOCAL X = 0"], False, [("WARNING", "25P01")]),
+        (["SET LOCAL X = 0"], True, [("WARNING", "25P01")]),
+        (["BEGIN", "SET LOCAL X = 0"], True, []),
+        (["SET LOCAL X = 0; SHOW X"], False, []),
+        (["SET X = 0"], False, []),
+        (["SET client_min_messages = error", "SET LOCAL X = 0"], False, []),
+    ],
+)
+def test_set_local_warns_outside_a_transaction_block(connection, statements, is_prepared, expected):
+    notices = []
+    connection.add_notice_handler(lambda notice: notices.append((notice.severity, notice.sqlstate)))
+    for statement in statements:
+        connection.execute(statement.replace(" X", f" {SETTING}"), prepare=is_prepared)
+    assert notices == expected
+
+
 def test_driver_that_undoes_only_a_failed_statement_keeps_the_settings(connection):
     """psqlODBC, and JDBC with `autosave`, return to their savepoint only from a failed state."""
     connection.execute(f"BEGIN; SET {SETTING} = 20; SAVEPOINT statement")

@@ -15,7 +15,7 @@ use vfq_verify::VerifiedState;
 
 use super::PostgresServer;
 use super::command::{Command, SessionCommand};
-use super::error::{PostgresError, SqlState};
+use super::error::{PostgresError, SqlState, build_coded_warning};
 use super::extended::{Portal, PreparedStatement};
 use super::group::{PendingResult, report_split_group};
 use super::results::{Column, ResultSet, describe_columns, encode_row};
@@ -127,8 +127,13 @@ impl<'a> Connection<'a> {
         }
     }
 
-    /// Runs a command that returns no rows, and reports its completion.
-    pub fn apply_command(&mut self, command: &SessionCommand) -> Result<(), PostgresError> {
+    /// Runs a command that returns no rows, and reports its completion. `has_implicit_block` holds in
+    /// a query string of several statements.
+    pub fn apply_command(
+        &mut self,
+        command: &SessionCommand,
+        has_implicit_block: bool,
+    ) -> Result<(), PostgresError> {
         let tag = match command {
             SessionCommand::Empty => {
                 self.transport.queue_message(Reply::EmptyQueryResponse(EmptyQueryResponse::new()));
@@ -153,6 +158,13 @@ impl<'a> Connection<'a> {
                 self.transaction.restore_savepoint(name).map(|()| "ROLLBACK")?
             }
             SessionCommand::Set { name, value, is_local } => {
+                let has_block =
+                    has_implicit_block || self.transaction.status() != TransactionStatus::Idle;
+                if *is_local && !has_block && self.settings().sends_warnings() {
+                    let message = "SET LOCAL can only be used in transaction blocks";
+                    self.transport
+                        .queue_message(build_coded_warning(SqlState::NoTransaction, message));
+                }
                 let text = value.clone().map_or_else(|| self.login.settings.get_value(name), Ok)?;
                 self.transaction
                     .change_settings(*is_local, |settings| settings.set_value(name, &text))?;
@@ -245,12 +257,12 @@ impl<'a> Connection<'a> {
                     self.queue_result(result)?;
                 }
                 Command::Copy(inner) => self.copy_statement(script, span.start, inner).await?,
-                Command::Session(command) => self.apply_command(command)?,
+                Command::Session(command) => self.apply_command(command, statements.len() > 1)?,
             }
             self.transport.flush_if_full().await?;
         }
         if statements.is_empty() {
-            self.apply_command(&SessionCommand::Empty)?;
+            self.apply_command(&SessionCommand::Empty, false)?;
         }
         Ok(())
     }

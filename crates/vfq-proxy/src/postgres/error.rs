@@ -176,6 +176,10 @@ pub(super) fn build_warning(message: &str) -> PgWireBackendMessage {
     PgWireBackendMessage::NoticeResponse(build_fields("WARNING", "01000", message).into())
 }
 
+pub(super) fn build_coded_warning(state: SqlState, message: &str) -> PgWireBackendMessage {
+    PgWireBackendMessage::NoticeResponse(build_fields("WARNING", state.code(), message).into())
+}
+
 fn build_fields(severity: &str, code: &str, message: &str) -> ErrorInfo {
     // A message can quote owners and coordinators, and clients print it as it is.
     let mut fields =

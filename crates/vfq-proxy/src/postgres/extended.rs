@@ -309,7 +309,7 @@ impl Connection<'_> {
         }
         let mut rows = match (rows.take(), &statement.command) {
             (Some(rows), _) => rows,
-            (None, Command::Session(command)) => return self.apply_command(command),
+            (None, Command::Session(command)) => return self.apply_command(command, false),
             (None, Command::Catalog(_)) => {
                 let Command::Catalog(query) = Command::parse(&bound.sql)? else {
                     let message = "the parameters make the query of the system catalogs too long";
