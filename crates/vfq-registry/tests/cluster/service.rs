@@ -1,5 +1,7 @@
 //! A healthy registry, as coordinators, auditors and operators see it.
 
+use std::time::{Duration, Instant};
+
 use vfq_core::checkpoint::SignedCheckpoint;
 use vfq_core::entry::{Entry, Write};
 use vfq_core::hash::Hash;
@@ -144,10 +146,16 @@ async fn serves_no_checkpoint_while_the_epoch_is_closed() {
     let signed = Signed::sign(key_set, cluster.genesis.network(), &derive_key("steward", 0));
     let (steward, write) = (cluster.connect_client("steward"), Write::InstallKeySet(signed));
     cluster.nodes[0].wait_for_status(|status| status.checkpoint_size.is_some()).await;
-    // Once the epoch is closed, a request that has timed out gets no receipt by being repeated.
+    let (start, mut submission) = (Instant::now(), std::pin::pin!(submit_write(&steward, &write)));
     tokio::select! {
-        result = submit_write(&steward, &write) => drop(result.unwrap()),
-        _ = cluster.nodes[0].wait_for_status(|status| status.checkpoint_size.is_none()) => {}
+        result = &mut submission => drop(result.unwrap()),
+        _ = cluster.nodes[0].wait_for_status(|status| status.checkpoint_size.is_none()) => {
+            // Once the epoch is closed, a request that has timed out gets no receipt by being
+            // repeated. So only a commit that is well within the first timeout requires one.
+            if start.elapsed() < Duration::from_secs(1) {
+                submission.await.unwrap();
+            }
+        }
     }
     cluster.nodes[0].wait_for_status(|status| status.checkpoint_size.is_none()).await;
     let endpoint = cluster.nodes[0].get_endpoint();

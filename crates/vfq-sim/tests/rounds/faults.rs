@@ -114,7 +114,7 @@ async fn results_without_a_log_proof_are_not_accepted_but_requested_in_a_new_rou
     let answer = network.session.query(SQL, &require_coverage(0.0)).await.unwrap();
     let lost_round = hook.0.get().expect("a log proof was dropped");
     assert!(answer.checkpoint().size() > lost_round.checkpoint_size());
-    assert_eq!(answer.included().count(), 3);
+    assert_eq!((answer.stats.round_count, answer.included().count()), (2, 3));
 }
 
 /// Makes the leader log no entry.

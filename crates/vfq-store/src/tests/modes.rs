@@ -59,6 +59,20 @@ fn new_keys_adopt_equal_rows_and_the_lowest_index_is_retracted() {
 }
 
 #[test]
+fn column_that_is_null_in_a_whole_load_matches_no_stored_value() {
+    let rows = build_rows(0..2, 40);
+    let mut blank_rows = rows.clone();
+    blank_rows.iter_mut().for_each(|row| _ = row.remove(&AGE));
+    for (mode, expected) in [(Replace, [2, 2, 0]), (Append, [2, 0, 0])] {
+        let mut site = Site::new();
+        site.store_batch(&declare(mode, false, 1), &build_keyless(&rows));
+        let plan = site.store_batch(&declare(mode, false, 2), &build_keyless(&blank_rows));
+        assert_eq!(get_counts(&plan), expected);
+        assert!(blank_rows.iter().all(|row| site.list_rows().contains(row)));
+    }
+}
+
+#[test]
 fn refusals_name_their_records() {
     let mut site = Site::new();
     site.store_batch(&declare(Append, true, 1), &build_keyed(&build_rows(0..3, 40), 0));

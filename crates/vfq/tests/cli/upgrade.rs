@@ -154,7 +154,12 @@ fn released_network_opens_whole_and_keeps_one_history_through_the_upgrade() {
     {
         let output = cluster
             .run_command(&format!("verify --format json --trust DIR/trust.toml DIR/{name}.vfq"));
-        assert_eq!(output.assert_success().parse_json()["rows"][0], expected);
+        let report = output.assert_success().parse_json();
+        assert_eq!(report["rows"][0], expected);
+        // The statement of either kind of view is still answered, over at least its earlier rows.
+        let output = cluster.run_query(&["--min-coverage", "1"], report["sql"].as_str().unwrap());
+        let row = &output.assert_success().parse_json()["rows"][0];
+        assert!(row[0] == expected[0] && row[1].as_u64() >= expected[1].as_u64(), "{row}");
     }
     assert_one_history(&cluster, &["standing", "on-demand", "new"]);
 }

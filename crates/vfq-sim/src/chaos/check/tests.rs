@@ -5,11 +5,13 @@ use std::sync::Arc;
 use serde_json::json;
 use vfq_core::attestation::Attestation;
 use vfq_core::base_schema::AGE;
-use vfq_core::entry::Write;
+use vfq_core::entry::{Action, Write};
 use vfq_core::hash::Hash;
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::Signed;
 use vfq_core::round::{Lane, LaneId, Round};
+use vfq_core::schema::{Attribute, ValueType};
+use vfq_core::state::RootState;
 use vfq_owner::Publication;
 use vfq_registry::NodeRole;
 use vfq_replica::testing::{TestRegistry, build_genesis, derive_key};
@@ -352,6 +354,35 @@ fn detects_a_checkpoint_from_before_a_suspend() {
         history.add_expectation(0, Expectation::CheckpointsExpired { session: "a".into() });
         history.add_answer(|_| {});
     });
+}
+
+#[test]
+fn expects_the_rows_from_before_the_reset_of_an_owner_that_is_restoring() {
+    const RESTORED_ROW_COUNT: u64 = 40;
+    for (row_count, expected) in
+        [(APPEND_ROW_COUNT, &[][..]), (RESTORED_ROW_COUNT, &[Check::Coverage])]
+    {
+        assert_failed_checks(expected, |history| {
+            let (owner, mut answer) = (OwnerId(1), history.build_answer());
+            let attribute = Attribute::new("weight", ValueType::Integer { min: 0, max: 500 });
+            let registry = &mut history.registry;
+            registry.announce_attribute(owner, attribute).unwrap();
+            registry.submit_action(Action::ResetOwner(owner), &derive_key("steward", 0)).unwrap();
+            let (mut root, proof) = registry.build_root(owner, RESTORED_ROW_COUNT);
+            root.attribute_count -= 1;
+            registry
+                .submit(&registry.sign_usable_root(root, proof, &derive_key("owner", 1)))
+                .unwrap();
+            let root_state = &registry.state().get_owner(owner).unwrap().root_state;
+            assert!(matches!(root_state, RootState::Restoring { .. }));
+            exclude_owner(&mut answer);
+            answer.excluded[0].row_count = row_count;
+            answer.coverage.rows = APPEND_ROW_COUNT as f64 / (APPEND_ROW_COUNT + row_count) as f64;
+            answer.checkpoint = history.build_answer().checkpoint;
+            history.add_fault(Impact::Owners(vec![owner]));
+            history.add_query(0.5, 100, QueryOutcome::Answered(answer));
+        });
+    }
 }
 
 #[test]
