@@ -58,7 +58,7 @@ def test_study_marks_rows_that_are_the_claim_of_their_owner(network):
     assert "own claim" in network.run_command("verify", *flags, "results/study.vfq").stderr
 
 
-def test_max_attributes_exempts_only_a_count_that_patient_scans_give(network):
+def test_max_attributes_exempts_no_filter_of_a_plain_count(network):
     def get_exit_code(condition):
         sql = f"SELECT sex, COUNT(*) FROM records WHERE {condition} GROUP BY sex"
         return network.run_query(sql).returncode
@@ -72,6 +72,7 @@ def test_max_attributes_exempts_only_a_count_that_patient_scans_give(network):
     network.restart_server("o0")
     network.require_answer("SELECT sex, SUM(age) FROM records GROUP BY sex", "--min-cell-count=11")
     assert get_exit_code("service_date <> '1970-01-01'") == 3
+    assert get_exit_code("age <> 0") == 3
     network.ingest_rows("o0", [row | {"patient_id": "", "service_date": "2026-01-02"}])
     assert get_exit_code("age <> 0") == 3
 
@@ -84,3 +85,31 @@ def test_masked_sum_of_owner_ids_rests_on_owners_other_than_0(network):
         network.ingest_rows(name, rows)
     sql = "SELECT SUM(owner_id) FILTER (WHERE age < 3 OR owner_id = 0), SUM(owner_id) FROM records"
     assert network.require_answer(sql, "--min-cell-count=11")["rows"] == [[None, 23]]
+
+
+def test_mask_excludes_no_owner_with_unkeyed_rows_or_without_rows(network):
+    network.create(owner_count=3)
+    row = {"sex": "F", "age": 50}
+    network.run_as("o0", "owner", "announce", "patient_id")
+    keys = [f"P{index}" for index in range(40)] + [""]
+    network.ingest_rows("o0", [row | {"patient_id": key} for key in keys])
+    network.ingest_rows("o1", [row] * 20)
+    for name in ["o0", "o1", "o2"]:
+        path = network.get_config(name)
+        limit = "[disclosure]\nmax_attributes = 1"
+        path.write_text(path.read_text().replace("[disclosure]", limit))
+        network.restart_server(name)
+    sql = "SELECT sex, SUM(age) FROM records GROUP BY sex"
+    for flags in [[], ["--min-cell-count=11"]]:
+        answer = network.require_answer(sql, *flags)
+        assert (answer["rows"], answer["excluded"]) == ([["F", 3050]], [])
+
+
+def test_later_mask_hides_one_unkeyed_amount_among_zeros(network):
+    network.create()
+    network.ingest_rows("o0", [{"dispense_amount": amount} for amount in [0] * 40 + [900]])
+    network.require_answer("SELECT SUM(dispense_amount), COUNT(*) FROM records", "--save=sum.vfq")
+    flags = ["--trust=alice/trust.toml", "--format=csv", "--min-cell-count=11"]
+    result = network.run_command("verify", *flags, "sum.vfq")
+    assert result.stdout.splitlines()[-1] == "NA,41"
+    assert "run it again with the mask" in result.stderr

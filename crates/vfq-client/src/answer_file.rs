@@ -14,6 +14,7 @@ use vfq_core::keys::{PublicKey, Signable, Signed};
 use vfq_core::state::{DeltaError, Principal, RecordsDelta, StateDelta};
 use vfq_core::sync::StateUpdate;
 use vfq_files::{FileError, FileFormat, write_atomically};
+use vfq_plan::query::Query;
 use vfq_sql::parse_query;
 use vfq_verify::answer::logged::LoggedAnswer;
 use vfq_verify::answer::{
@@ -130,8 +131,13 @@ pub fn verify_limited_file(
             let author =
                 find_author(author_state.transpose()?.as_ref().unwrap_or(&state), &file.author)?;
             let state = state.select_saved_pin(trust, file.pin.as_ref()).map_err(report_invalid)?;
+            let has_earlier_mask =
+                file.min_cell_count > Some(1) && !has_version(&content, &LOGGED_ANSWER_FORMAT);
+            let parse_query = |sql: &str, schema: &[_]| {
+                parse_logged_query(sql, schema).map(|query| Query { has_earlier_mask, ..query })
+            };
             let (verified, _) = file
-                .verify(trust, &state, &parse_logged_query, &mut verify_proofs, budget)
+                .verify(trust, &state, &parse_query, &mut verify_proofs, budget)
                 .map_err(report_invalid)?;
             (min_cell_count, logged) = (file.min_cell_count, Some(Arc::new(file)));
             return Ok((verified, Some(author)));
@@ -147,7 +153,9 @@ pub fn verify_limited_file(
         let format = if has_version(&content, &earlier) { earlier } else { ANSWER_FORMAT };
         let file = decode_file(format, &content, trust, |it: &SavedAnswer| it.author)?;
         min_cell_count = file.min_cell_count;
-        let (verified, author) = file.verify(trust, &mut verify_proofs, budget)?;
+        let has_earlier_mask = min_cell_count > Some(1) && !has_version(&content, &ANSWER_FORMAT);
+        let (verified, author) =
+            file.verify(trust, has_earlier_mask, &mut verify_proofs, budget)?;
         Ok((verified, Some(author)))
     })?;
     stats.verify_cpu_time += worker_cpu_time;
@@ -180,6 +188,7 @@ impl SavedAnswer {
     fn verify(
         self,
         trust: &Trust,
+        has_earlier_mask: bool,
         verify_proofs: RowProofVerifier,
         budget: GroupBudget,
     ) -> Result<(VerifiedAnswer, MemberId), QueryError> {
@@ -190,7 +199,9 @@ impl SavedAnswer {
         let state = state.select_saved_pin(trust, pin.as_ref()).map_err(report_invalid)?;
         let parse_statement = |statement: Statement| {
             let query = parse_query(&statement.sql, state.catalog().attributes());
-            query.map(|query| (statement, query)).map_err(report_invalid)
+            query
+                .map(|query| (statement, Query { has_earlier_mask, ..query }))
+                .map_err(report_invalid)
         };
         let statements = statements.into_iter().map(parse_statement).collect::<Result<_, _>>()?;
         let answer = AnswerVerifier::new(&state, policy, statements).and_then(|verifier| {

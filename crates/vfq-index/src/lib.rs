@@ -237,14 +237,6 @@ impl RowIndex {
         self.parts.iter().filter_map(count_rows).sum()
     }
 
-    /// Returns the number of live rows in which `attribute` is not NULL.
-    pub fn count_non_null_rows(&self, attribute: AttributeId) -> u64 {
-        let retracted_count = self.retracted.as_ref().and_then(|segment| {
-            Some(u64::from(segment.columns[segment.find_column(attribute)?].non_null_count))
-        });
-        self.bound_non_null_count(attribute) - retracted_count.unwrap_or(0)
-    }
-
     /// Returns an upper bound of the distinct keys that `partition` of `attribute` has in all rows,
     /// that of NULL included. It reads only the ends of each segment's dictionary.
     pub fn bound_group_count(&self, attribute: AttributeId, partition: &Partition) -> u64 {

@@ -8,9 +8,8 @@ use vfq_core::entry::DisclosureLimit;
 use vfq_core::ids::AttributeId;
 use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::RowScan;
-use vfq_core::schema::{Attribute, find_patient_key};
+use vfq_core::schema::Attribute;
 use vfq_core::value_set::ValueSet;
-use vfq_index::RowIndex;
 
 /// Which scans an owner answers and proves.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,26 +28,25 @@ pub struct DisclosurePolicy {
 }
 
 impl DisclosurePolicy {
-    /// Returns whether both the policy and `network_limit` allow `scan` on the rows of `index`.
+    /// Returns whether both the policy and `network_limit` allow `scan`.
     pub(crate) fn allows_scan(
         &self,
         scan: &RowScan,
         schema: &[Attribute],
         network_limit: &DisclosureLimit,
-        index: &RowIndex,
     ) -> bool {
         let max_dimensions = self.max_dimensions.min(network_limit.max_dimensions);
         check_scan(DisclosureLimit { max_dimensions }, scan, schema).is_ok()
-            && self.allows_attributes(scan, schema, index)
+            && self.allows_attributes(scan, schema)
     }
 
     /// Applies the settings other than `max_dimensions`.
-    fn allows_attributes(&self, scan: &RowScan, schema: &[Attribute], index: &RowIndex) -> bool {
+    fn allows_attributes(&self, scan: &RowScan, schema: &[Attribute]) -> bool {
         let count_attributes = || {
             let mut attributes =
                 BTreeSet::from_iter(scan.list_filters().flat_map(Predicate::columns));
             attributes.extend(scan.groups.iter().map(|group| group.attribute));
-            attributes.len() - usize::from(has_measure_test(scan, schema, index))
+            attributes.len() - usize::from(has_measure_test(scan, schema))
         };
         self.max_attributes.is_none_or(|max_attributes| count_attributes() <= max_attributes)
             && (self.allow_cohorts || !has_cohort(scan))
@@ -57,24 +55,18 @@ impl DisclosurePolicy {
     }
 }
 
-/// Returns whether `scan` counts the patients who have a value, or one other than 0, of a numeric
-/// attribute that it reads for nothing else. That test takes the place of a measure, which a patient
-/// scan cannot have. If every row has a patient key, the patient scan also gives the count of rows.
-fn has_measure_test(scan: &RowScan, schema: &[Attribute], index: &RowIndex) -> bool {
+/// Returns whether `scan` only skips the NULLs or zeros of a numeric attribute that it sums. In a
+/// count of patients, that test takes the place of the measure, which a patient scan cannot have.
+fn has_measure_test(scan: &RowScan, schema: &[Attribute]) -> bool {
     let conditions = scan.filter.conjuncts();
     let is_measure_test = |condition: &Predicate<AttributeId>| {
         matches!(condition, Predicate::In(id, set) if set.union(&ValueSet::single(0.into())) == ValueSet::non_null()
             && schema[id.index()].value_type.numeric_scale().is_some()
+            && (scan.patients.is_some() || scan.measures.contains(id))
             && scan.groups.iter().all(|group| group.attribute != *id)
             && conditions.iter().filter(|other| other.columns().contains(id)).count() == 1)
     };
-    let is_fully_keyed = || {
-        let keyed_count = find_patient_key(schema).map_or(0, |key| index.count_non_null_rows(key));
-        keyed_count > 0 && keyed_count == index.row_count()
-    };
-    !has_cohort(scan)
-        && conditions.iter().any(is_measure_test)
-        && (scan.patients.is_some() || scan.measures.is_empty() && is_fully_keyed())
+    !has_cohort(scan) && conditions.iter().any(is_measure_test)
 }
 
 impl Default for DisclosurePolicy {
@@ -99,12 +91,7 @@ mod tests {
     use super::*;
 
     fn is_allowed(policy: DisclosurePolicy, scan: &RowScan) -> bool {
-        policy.allows_scan(
-            scan,
-            &build_base_schema(),
-            &DisclosureLimit::default(),
-            &RowIndex::default(),
-        )
+        policy.allows_scan(scan, &build_base_schema(), &DisclosureLimit::default())
     }
 
     #[test]
@@ -151,6 +138,8 @@ mod tests {
             let filter = Predicate::and(conditions.into_iter().chain([women.clone()]));
             let mut scan = RowScan::new(filter, Vec::new(), Vec::new());
             assert!(!is_allowed(policy, &scan), "{scan:?}");
+            let sum = RowScan { measures: vec![DISPENSE_AMOUNT], ..scan.clone() };
+            assert_eq!(is_allowed(policy, &sum), expected, "{sum:?}");
             scan.patients = Some(Box::new(PatientScan::default()));
             assert_eq!(is_allowed(policy, &scan), expected, "{scan:?}");
         }

@@ -36,7 +36,7 @@ use serde::{Deserialize, Serialize};
 pub use self::corrections::{Correction, check_negated_owners, list_corrections};
 pub use self::evaluation::{Evaluation, EvaluationError};
 use self::key_mapping::KeyMapping;
-use self::masking_scans::{MaskingScans, list_sums};
+use self::masking_scans::{MaskingScans, list_dispersions, list_sums};
 pub use self::owner_classes::MAX_OWNER_CLASSES;
 pub use self::ranking::Ranking;
 pub use self::resolution::{MAX_HISTOGRAM_BOUNDARIES, Resolution};
@@ -189,6 +189,7 @@ impl Plan {
         let resolutions = self.get_resolutions().map(Vec::from);
         match find_patient_key(schema) {
             _ if !list_sums(query).is_empty() => Self::MaskedSums(resolutions),
+            Some(_) if !list_dispersions(query).is_empty() => Self::MaskedSums(resolutions),
             Some(_) if query.patients.is_none() => Self::Masked(resolutions),
             _ => self,
         }
@@ -197,6 +198,13 @@ impl Plan {
     /// Returns whether the plan has [`Decomposition::add_masking_scans`].
     pub fn is_masked(&self) -> bool {
         matches!(self, Self::Masked(_) | Self::MaskedSums(_))
+    }
+
+    /// Returns whether a mask cannot tell how many of the values that `query` sums are 0.
+    pub fn lacks_nonzero_counts(&self, query: &Query) -> bool {
+        !matches!(self, Self::MaskedSums(_))
+            && !query.has_earlier_mask
+            && !list_sums(query).is_empty()
     }
 
     /// Restores the boundaries of `previous` that this refinement of it has removed.
@@ -326,8 +334,7 @@ fn assign_row_scans(subqueries: &[Subquery]) -> Vec<usize> {
         let &Subquery { owner_class, ref filter, ref groups, quantity, ref patients, .. } =
             subquery;
         let rows = (owner_class, filter, groups, patients);
-        let measure = if let Quantity::Measure(id) = quantity { Some(id) } else { None };
-        let measure = measure.filter(|_| patients.is_none());
+        let measure = quantity.get_measure().filter(|_| patients.is_none());
         let shared_index = scans.iter().position(|(earlier, measures)| {
             *earlier == rows && (measure.is_none() || measures.len() < MAX_MEASURES)
         });

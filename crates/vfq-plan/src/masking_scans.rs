@@ -11,7 +11,7 @@ use vfq_core::schema::find_patient_key;
 use vfq_core::value_set::ValueSet;
 
 use crate::grouping::can_merge_keys;
-use crate::query::{Query, Term};
+use crate::query::{DerivedColumn, Operation, Query, Term};
 use crate::{Decomposition, PlanError, Quantity, Source, Subquery};
 
 /// Present in a plan that has such scans.
@@ -20,6 +20,7 @@ pub(super) struct MaskingScans {
     /// Whether several groups of a scan, which can have the same patients, make one result group.
     pub merges_keys: bool,
     /// Whether each sum has a [`Quantity::NonzeroValues`] and a [`Quantity::PatientsWithNonzero`].
+    /// A dispersion has the latter, unless patient scans give its histogram.
     pub counts_nonzero: bool,
     /// Whether the schema has a patient key.
     pub has_key: bool,
@@ -34,14 +35,28 @@ pub(super) fn list_sums(query: &Query) -> BTreeSet<Source> {
     sums.collect()
 }
 
+/// Returns the sources of the dispersions of attributes in `query`.
+pub(super) fn list_dispersions(query: &Query) -> BTreeSet<Source> {
+    let sources = query.formulas.iter().filter_map(|formula| match formula.operation {
+        Operation::Dispersion { attribute, filter_index, .. }
+            if DerivedColumn::from_id(attribute).is_none() =>
+        {
+            Some((filter_index, Quantity::Histogram(attribute)))
+        }
+        _ => None,
+    });
+    sources.collect()
+}
+
 fn select_nonzero_values(id: AttributeId) -> Predicate<AttributeId> {
     Predicate::In(id, ValueSet::non_null().intersection(&ValueSet::single(0.into()).complement()))
 }
 
 impl Decomposition {
     /// Appends a count of patients for each subquery, over its owners that satisfy `holds_key`,
-    /// unless `query` has those. If it `counts_nonzero`, each sum is followed by a count of the
-    /// patients who have a value other than 0, and a count of those values precedes all of these.
+    /// unless `query` has those. If it `counts_nonzero`, each sum and dispersion is followed by a count
+    /// of the patients who have a value other than 0, and a count of those values of each sum precedes
+    /// all of these.
     pub fn add_masking_scans(
         &mut self,
         query: &Query,
@@ -52,7 +67,13 @@ impl Decomposition {
         if !counts_nonzero && (key.is_none() || query.patients.is_some()) {
             return Err(PlanError::InvalidQuery);
         }
-        let sums = if counts_nonzero { list_sums(query) } else { BTreeSet::new() };
+        let mut sums = list_sums(query);
+        sums.extend(list_dispersions(query));
+        let uses_patient_scan = |&(filter_index, quantity): &Source| {
+            let mut parts = self.subqueries.iter().filter(|it| it.patients.is_some());
+            parts.any(|it| (it.filter_index, it.quantity) == (filter_index, quantity))
+        };
+        sums.retain(|source| counts_nonzero && !uses_patient_scan(source));
         let (subqueries, mut sources) = (self.subqueries.clone(), BTreeSet::new());
         for subquery in &subqueries {
             if let Quantity::Measure(id) = subquery.quantity
@@ -91,7 +112,9 @@ impl Decomposition {
                     let has_value = measure.map(|id| Predicate::In(id, ValueSet::non_null()));
                     add_count(quantity.to_patients(), has_value.unwrap_or(Predicate::TRUE));
                 }
-                if let Some(id) = measure.filter(|_| sums.contains(&(*filter_index, *quantity))) {
+                if let Quantity::Measure(id) | Quantity::Histogram(id) = *quantity
+                    && sums.contains(&(*filter_index, *quantity))
+                {
                     add_count(Quantity::PatientsWithNonzero(id), select_nonzero_values(id));
                 }
             }

@@ -187,7 +187,7 @@ impl Subquery {
     /// Returns the row scan that totals the subquery's rows.
     pub fn build_row_scan(&self) -> RowScan {
         let (key, patients) = self.patients.clone().unzip();
-        let measure = if let Quantity::Measure(id) = self.quantity { Some(id) } else { None };
+        let measure = self.quantity.get_measure();
         let (filter, groups) = (self.filter.clone(), self.groups.clone());
         RowScan {
             filter,
@@ -199,6 +199,12 @@ impl Subquery {
 }
 
 impl Quantity {
+    /// Returns the attribute that a scan of rows sums for the quantity. The count of the values other
+    /// than 0 sums them too, so that an owner's `max_attributes` admits it like their sum.
+    pub(super) fn get_measure(self) -> Option<AttributeId> {
+        if let Self::Measure(id) | Self::NonzeroValues(id) = self { Some(id) } else { None }
+    }
+
     /// Returns whether the quantity belongs to no result group.
     pub(super) fn is_check(self) -> bool {
         matches!(self, Self::UnkeyedRows | Self::ForbiddenUnkeyedRows | Self::ForbiddenUndatedRows)

@@ -56,8 +56,13 @@ pub fn verify_saved_answer(file: &[u8], trust: &Trust) -> Result<Answer> {
     let signed: Signed<SavedAnswer> = decode_file(file, header)?;
     let saved = &signed.body;
     signed.verify("vfq/saved-answer/v4", trust.network(), saved.author)?;
-    let inputs =
-        Inputs::verify((saved.author, None), &saved.state, &saved.pin, &saved.policy, trust)?;
+    let inputs = Inputs::verify(
+        (saved.author, None),
+        &saved.state,
+        &saved.pin,
+        (&saved.policy, header == earlier),
+        trust,
+    )?;
     let verifier = Verifier::new(&inputs, &saved.statements, &saved.exclusions)?;
     let count = saved.statements.len();
     ensure!(saved.row_proofs.len() == count, "each statement needs one list of row proofs");
@@ -81,6 +86,8 @@ pub(crate) struct Inputs<'a> {
     pub current: Registry<'a>,
     pinned: Option<(&'a Pin, Registry<'a>)>,
     policy: &'a Policy,
+    /// Whether the file has an earlier version and records a mask.
+    has_earlier_mask: bool,
 }
 
 impl<'a> Inputs<'a> {
@@ -89,7 +96,7 @@ impl<'a> Inputs<'a> {
         (author, author_state): (Key, Option<&State>),
         state: &'a State,
         pin: &'a Option<(u32, Records)>,
-        policy: &'a Policy,
+        (policy, is_earlier_version): (&'a Policy, bool),
         trust: &'a Trust,
     ) -> Result<Self> {
         ensure!((0.0..=1.0).contains(&policy.min_coverage), "min_coverage is outside 0 to 1");
@@ -101,7 +108,15 @@ impl<'a> Inputs<'a> {
             .find_analyst(author)
             .context("the author is not an analyst")?;
         let pinned = pin.as_ref().map(|pin| current.verify_pin(pin)).transpose()?;
-        Ok(Self { author, checkpoint: &state.checkpoint, current, pinned, policy })
+        let has_earlier_mask = is_earlier_version && policy.min_cell_count > Some(1);
+        Ok(Self {
+            author,
+            checkpoint: &state.checkpoint,
+            current,
+            pinned,
+            policy,
+            has_earlier_mask,
+        })
     }
 
     pub fn build_answer(&self, statements: Vec<StatementResult>) -> Answer {
@@ -130,7 +145,9 @@ impl<'a> Verifier<'a> {
         let registry = inputs.pinned.as_ref().map_or(&inputs.current, |(_, state)| state);
         let count = statements.len();
         ensure!((1..=MAX_STATEMENTS).contains(&count), "the answer has {count} statements");
-        let statements = statements.iter().map(|(sql, plan)| bind_statement(sql, plan, registry));
+        let statements = statements
+            .iter()
+            .map(|(sql, plan)| bind_statement(sql, plan, registry, inputs.has_earlier_mask));
         let statements = statements.collect::<Result<Vec<_>>>()?;
         let scan_count: usize = statements.iter().map(|other| other.plan.row_scans.len()).sum();
         ensure!(scan_count <= MAX_SCANS, "over {MAX_SCANS} scans");

@@ -18,9 +18,15 @@ pub struct Statement<'a> {
     pub range_check: Option<RangeCheck>,
 }
 
-pub fn bind_statement<'a>(sql: &'a str, plan: &Plan, registry: &Registry) -> Result<Statement<'a>> {
+pub fn bind_statement<'a>(
+    sql: &'a str,
+    plan: &Plan,
+    registry: &Registry,
+    has_earlier_mask: bool,
+) -> Result<Statement<'a>> {
     let Registry { state, schema, .. } = registry;
-    let query = vfq_sql::parse_query(sql, schema)?;
+    let mut query = vfq_sql::parse_query(sql, schema)?;
+    query.has_earlier_mask = has_earlier_mask;
     let enrollments = list_records(&state.owners).map(|owner| &owner.enrollment.body);
     let owners = enrollments.map(|enrollment| OwnerValues {
         id: enrollment.owner,

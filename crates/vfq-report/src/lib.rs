@@ -30,6 +30,9 @@ pub use self::table::{CLAIM_LABEL, Masking, ReportTable};
 /// The warning for a `min_cell_count` that was added after the query, in a network with patient keys.
 const LATE_MASK_WARNING: &str = "every value is masked, because the statement ran without the \
     mask and its records can all be one patient's: run it again with the mask";
+/// The same for a statement with a sum, if its other values can be shown.
+const LATE_SUM_MASK_WARNING: &str = "a sum or a mean is masked unless it must have enough values \
+    other than 0, because the statement ran without the mask: run it again with the mask";
 /// The warning for a mask on a statement that selects rows by their values.
 const SELECTION_WARNING: &str = "the mask omits any row that HAVING or an outer WHERE or GROUP BY selects by a value that it would mask";
 
@@ -218,6 +221,10 @@ pub fn build_reports(answer: &Answer, min_cell_count: Option<u64>) -> Vec<Report
         report.table = Some(ReportTable::new(table, statement, min_cell_count, has_patient_key));
         if min_cell_count > Some(1) && has_patient_key && !table::counts_patients(statement) {
             report.warnings.push(LATE_MASK_WARNING.into());
+        } else if min_cell_count > Some(1)
+            && statement.statement.plan.lacks_nonzero_counts(&statement.query)
+        {
+            report.warnings.push(LATE_SUM_MASK_WARNING.into());
         }
         if min_cell_count > Some(1) && statement.query.selects_rows_by_value() {
             report.warnings.push(SELECTION_WARNING.into());

@@ -27,7 +27,6 @@ use vfq_core::keys::{PublicKey, Signed};
 use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::RowScan;
 use vfq_core::state::Catalog;
-use vfq_index::RowIndex;
 use vfq_protocol::proofs::MissingReason;
 use vfq_protocol::row_proofs::{
     MAX_PROVED_SCANS, Priority, RowProofTask, TaskReport, decode_scans,
@@ -146,16 +145,13 @@ impl RowProofService {
         if context.handler.served.read().has_lost_rows {
             return Err(MissingReason::DataLost.into());
         }
+        scans.iter().try_for_each(|scan| self.check_scan(scan, state.catalog()))?;
 
-        let served = context.handler.served.read().get_version(task.version).cloned();
-        let pin = match served {
-            Some(_) => None,
-            None => context.handler.pins.wait_for_version(task.version).await?,
+        let is_served = context.handler.served.read().get_version(task.version).is_some();
+        let pin = match is_served {
+            true => None,
+            false => context.handler.pins.wait_for_version(task.version).await?,
         };
-        let version = served.or(pin.as_ref().map(|pin| pin.version.clone()));
-        let index = version.map(|version| version.index.clone()).unwrap_or_default();
-        scans.iter().try_for_each(|scan| self.check_scan(scan, state.catalog(), &index))?;
-        drop(index);
 
         // A saved answer holds a proof of every owner, so there the size matters more.
         let is_saved = task.priority == Priority::Save;
@@ -255,15 +251,10 @@ impl RowProofService {
     }
 
     /// Applies the disclosure limits.
-    fn check_scan(
-        &self,
-        scan: &RowScan,
-        catalog: &Catalog,
-        index: &RowIndex,
-    ) -> Result<(), MissingReason> {
+    fn check_scan(&self, scan: &RowScan, catalog: &Catalog) -> Result<(), MissingReason> {
         let (schema, policy) = (catalog.attributes(), &self.context.config.disclosure);
         scan.validate(schema).or(Err(MissingReason::InvalidScan))?;
-        let is_allowed = policy.allows_scan(scan, schema, &catalog.limits().disclosure, index);
+        let is_allowed = policy.allows_scan(scan, schema, &catalog.limits().disclosure);
         is_allowed.then_some(()).ok_or(MissingReason::Declined)
     }
 }

@@ -60,6 +60,9 @@ pub struct Query {
     pub patients: Option<Patients>,
     /// Whether normalization has changed a literal that is compared with a formula on a text column.
     pub has_normalized_formula_test: bool,
+    /// Whether a file of an earlier format records a mask for the statement. That mask counts zeros
+    /// as contributions to a sum or a dispersion, because no plan could count the other values.
+    pub has_earlier_mask: bool,
 }
 
 /// A column of the `records` table.
@@ -335,6 +338,7 @@ impl Default for Query {
             outer_selects: Vec::new(),
             patients: None,
             has_normalized_formula_test: false,
+            has_earlier_mask: false,
         }
     }
 }

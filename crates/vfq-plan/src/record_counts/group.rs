@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use vfq_core::ids::AttributeId;
+use vfq_core::schema::ValueType;
 
 use super::{Form, Signature, Sources, TermTraces, Trace};
 use crate::Source;
@@ -42,8 +43,10 @@ impl<'a> GroupTraces<'a> {
                 Operation::OrderStatistic { attribute, filter_index, .. }
                 | Operation::Dispersion { attribute, filter_index, .. } => {
                     let cell = cell();
-                    // Of other values, 0 is as informative as any.
-                    let omits_zeros = is_derived(attribute) && cell.to_float() != Some(0.0);
+                    // An order statistic of records is one record's value, whatever the others are.
+                    let is_dispersion = matches!(formula.operation, Operation::Dispersion { .. });
+                    let omits_zeros = cell.to_float() != Some(0.0)
+                        && (is_derived(attribute) || is_dispersion && !query.has_earlier_mask);
                     let (_, [count, _]) =
                         group.count_histogram(attribute, filter_index, omits_zeros);
                     let signature = Signature::new(Form::Ratio, index);
@@ -207,7 +210,7 @@ impl ResultGroup<'_> {
         self.plan.masking_scans.is_some_and(|scans| scans.counts_nonzero)
     }
 
-    /// The same for the values other than 0, if `term` sums them and the plan counts them.
+    /// The same for the values other than 0, if `term` sums them.
     fn count_nonzero_values(
         &self,
         term: Term,
@@ -218,12 +221,35 @@ impl ResultGroup<'_> {
             let count = self.totals.get_measure(source).total.non_null_count;
             return Some((count, self.bound_patients(source, count)));
         }
-        let (Term::Sum(id) | Term::Average(id), true) = (term, self.counts_nonzero()) else {
-            return None;
-        };
+        let (Term::Sum(id) | Term::Average(id)) = term else { return None };
+        if !self.counts_nonzero() {
+            let (record_count, [min, max]) = self.count_aggregate(term, filter_index);
+            let zero_count = self.bound_zero_count(id, filter_index);
+            return Some((record_count, [min.saturating_sub(zero_count).max(min.min(1)), max]));
+        }
         let nonzero = self.totals.get_measure((filter_index, Quantity::NonzeroValues(id))).total;
         let count = nonzero.non_null_count.min(self.get_total(term, filter_index).non_null_count);
         Some((count, self.bound_patients((filter_index, Quantity::PatientsWithNonzero(id)), count)))
+    }
+
+    /// Returns the most zeros that can hide the other values in the sum of `id`, which no scan has counted.
+    fn bound_zero_count(&self, id: AttributeId, filter_index: Option<usize>) -> u64 {
+        let query = &self.plan.query;
+        let filters = filter_index.map(|index| &query.aggregate_filters[index]).into_iter();
+        let admits_zero = filters
+            .chain([&query.filter])
+            .all(|filter| filter.project(id.into()).contains(&0.into()));
+        let total = self.get_total(Term::Sum(id), filter_index);
+        match self.plan.schema[id.index()].value_type {
+            ValueType::Integer { min, max } | ValueType::Decimal { min, max, .. }
+                if admits_zero && total.sum != 0 && !query.has_earlier_mask =>
+            {
+                let max_magnitude = min.unsigned_abs().max(max.unsigned_abs()).max(1);
+                let nonzero_count = total.sum.unsigned_abs().div_ceil(max_magnitude.into());
+                u128::from(total.non_null_count).saturating_sub(nonzero_count) as u64
+            }
+            _ => 0,
+        }
     }
 
     /// The same for the values of a histogram, which must count each value if it `omits_zeros`.
@@ -240,8 +266,12 @@ impl ResultGroup<'_> {
         let zero_count = counts.get(&&0.into()).copied().filter(|_| omits_zeros).unwrap_or(0);
         let count = total_count - zero_count;
         // Each patient who has only zeros has at least one of them.
-        let min =
+        let mut min =
             min.saturating_sub(zero_count).max(self.totals.get_measure(source).max_cell_count);
+        let nonzero = (filter_index, Quantity::PatientsWithNonzero(attribute));
+        if omits_zeros && self.plan.sources.iter().any(|sources| sources.contains(&nonzero)) {
+            min = min.max(self.bound_patients(nonzero, count)[0]);
+        }
         (count, [min.max(1).min(count), max.min(count)])
     }
 

@@ -43,16 +43,17 @@ pub fn verify_logged_answer(file: &[u8], trust: &Trust) -> Result<Answer> {
     if file.starts_with(&first_header) {
         let signed: Signed<LoggedAnswer<()>> = decode_file(file, &first_header)?;
         signed.verify("vfq/logged-answer/v1", trust.network(), signed.body.author)?;
-        return verify_content(&signed.body, &Default::default(), trust);
+        return verify_content(&signed.body, &Default::default(), true, trust);
     }
     let signed: Signed<LoggedAnswer<(RowProofs, Option<State>)>> = decode_file(file, &header)?;
     signed.verify("vfq/logged-answer/v2", trust.network(), signed.body.author)?;
-    verify_content(&signed.body, &signed.body.additions, trust)
+    verify_content(&signed.body, &signed.body.additions, false, trust)
 }
 
 fn verify_content<Proofs>(
     saved: &LoggedAnswer<Proofs>,
     (row_proofs, author_state): &(RowProofs, Option<State>),
+    is_first_version: bool,
     trust: &Trust,
 ) -> Result<Answer> {
     let count: usize = saved.groups.iter().map(|group| group.statements.len()).sum();
@@ -60,7 +61,13 @@ fn verify_content<Proofs>(
 
     // Step 1.
     let author = (saved.author, author_state.as_ref());
-    let inputs = &Inputs::verify(author, &saved.state, &saved.pin, &saved.policy, trust)?;
+    let inputs = &Inputs::verify(
+        author,
+        &saved.state,
+        &saved.pin,
+        (&saved.policy, is_first_version),
+        trust,
+    )?;
     let servers = list_records(&saved.state.records.catalog.coordinators).map(|it| &it.body);
     let certifiers =
         servers.filter(|it| matches!(it.role, Role::Certifier { .. }) && !it.is_revoked);

@@ -283,7 +283,8 @@ fn record_count_of_a_difference_does_not_depend_on_its_spelling() {
         ("MAX(age) * {all} - MAX(age) * {most}", 2),
         ("CASE WHEN {all} < 0 THEN {old} ELSE 3 * {all} END - 3 * {most}", 2),
         ("SUM(dispense_amount) - SUM(dispense_amount) FILTER (WHERE age > 1)", 2),
-        ("AVG(age) * COUNT(age) - SUM(age) FILTER (WHERE age > 1)", 2),
+        // The age 0 contributes nothing.
+        ("AVG(age) * COUNT(age) - SUM(age) FILTER (WHERE age > 1)", 1),
         ("{all} * {all} - {most} * {most}", 2),
         ("({all} * {all} + 1000) - ({most} * {most} + 1)", 2),
         ("1000000 - {most} * {most} + {all} * {all}", 2),
@@ -315,8 +316,7 @@ fn record_count_of_a_difference_does_not_depend_on_its_spelling() {
         for (name, condition) in filters {
             output = output.replace(name, &format!("COUNT(*) FILTER (WHERE age {condition})"));
         }
-        let table = owner.evaluate(&format!("SELECT {output} FROM records")).table.unwrap();
-        let actual = table.rows[0].record_counts[0];
+        let actual = owner.list_masking_counts(&format!("SELECT {output} FROM records"))[0];
         (actual != expected).then_some((template, actual))
     });
     assert_eq!(Vec::from_iter(mismatches), []);

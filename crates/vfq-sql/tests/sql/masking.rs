@@ -278,6 +278,43 @@ fn mask_hides_a_sum_of_one_unkeyed_record_among_zeros() {
 }
 
 #[test]
+fn later_mask_hides_one_amount_among_zeros() {
+    let create_owner = || Owner::new([(60, 0); 40].into_iter().chain([(60, 900)]));
+    let outputs = "SUM(dispense_amount), AVG(dispense_amount), COUNT(dispense_amount), \
+        SUM(age) FILTER (WHERE age > 0), SUM(dispense_amount) FILTER (WHERE dispense_amount < 5)";
+    for (owner, clause) in [
+        (create_owner(), ""),
+        (create_owner().with_patient_keys(1..=41), "HAVING COUNT(DISTINCT patient_id) > 0"),
+    ] {
+        let sql = format!("SELECT {outputs}, SUM(age) FROM records {clause}");
+        let counts = owner.evaluate(&sql).table.unwrap().rows.remove(0).record_counts;
+        assert_eq!(counts[..5], [1, 1, 41, 41, 40], "{clause}");
+        // No fewer ages can have that sum.
+        assert!((11..41).contains(&counts[5]), "{clause}: {counts:?}");
+    }
+}
+
+#[test]
+fn dispersion_rests_on_the_patients_whose_value_is_not_zero() {
+    let rows = (0..400).map(|index| (index % 2, 0)).chain([(1, 900); 15]);
+    let keys = (0..400).map(|index| 1 + index / 10).chain([40; 15]);
+    let outputs =
+        "STDDEV(dispense_amount), VAR_POP(age), STDDEV(dispense_amount) FILTER (WHERE age = 0)";
+    for (owner, clause, expected) in [
+        (Owner::new(rows.clone()), "", [15, 215, 200]),
+        (Owner::new(rows.clone()).with_patient_keys(keys.clone()), "", [1, 40, 40]),
+        (
+            Owner::new(rows).with_patient_keys(keys),
+            "HAVING COUNT(DISTINCT patient_id) > 0",
+            [1, 40, 40],
+        ),
+    ] {
+        let sql = format!("SELECT {outputs} FROM records {clause}");
+        assert_eq!(owner.list_masking_counts(&sql), expected, "{sql}");
+    }
+}
+
+#[test]
 fn mask_hides_which_count_a_small_group_has() {
     let ages = [(20, 30), (30, 40), (40, 3)].into_iter();
     let owner = Owner::new(ages.flat_map(|(age, count)| vec![(age, 100); count]));

@@ -18,7 +18,7 @@ fn create_owner() -> Owner {
 }
 
 fn list_record_counts(sql: &str) -> Vec<Vec<u64>> {
-    let rows = create_owner().evaluate(sql).table.unwrap().rows;
+    let rows = create_owner().list_masked_rows(sql);
     rows.into_iter().map(|row| row.record_counts).collect()
 }
 
