@@ -11,7 +11,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 import pytest
-from known_issues import clients, load, owners, proxy, registry
+from known_issues import load, proxy, registry
 from known_issues.network import Network
 
 IS_REQUESTED = os.environ.get("VFQ_TEST_ON_REQUEST") == "1"
@@ -32,7 +32,7 @@ def list_scenarios():
                 bool(scenario.on_request) and not IS_REQUESTED, reason=str(scenario.on_request)
             ),
         )
-        for module in (clients, load, owners, proxy, registry)
+        for module in (load, proxy, registry)
         for name, scenario in vars(module).items()
         if name.startswith("known_issue_")
     ]

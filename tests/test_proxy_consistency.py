@@ -193,6 +193,20 @@ def test_prepared_statement_fails_after_its_parameter_type_changes(private_clust
         )
 
 
+def test_division_by_a_masked_zero_is_no_error(connection):
+    [count] = connection.execute(f"SELECT COUNT(*) {AT_CLINIC}").fetchone()
+    for sql in [
+        f"SELECT 1.0 / (COUNT(*) - {count}) {AT_CLINIC}",
+        f"SELECT COALESCE(1.0 / (COUNT(*) - {count}), 1) {AT_CLINIC}",
+        f"SELECT SUM(1.0 / (n - {count})) FROM (SELECT COUNT(*) AS n {AT_CLINIC}) t",
+    ]:
+        connection.execute(f"SET vfq.min_cell_count = {count + 1}")
+        assert connection.execute(sql).fetchall() == [(None,)]
+        connection.execute("SET vfq.min_cell_count = 2")
+        with pytest.raises(psycopg.errors.DivisionByZero):
+            connection.execute(sql)
+
+
 def test_masks_a_small_difference_of_converted_counts(connection):
     connection.execute("SET vfq.min_cell_count = 2")
     left, right = (f"COUNT(*) FILTER (WHERE cost > {cost})" for cost in [-1.5, 0])

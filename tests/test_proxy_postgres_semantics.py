@@ -193,6 +193,7 @@ def test_integer_division_is_refused(connection, sql, is_prepared):
     ],
 )
 def test_division_by_zero_is_an_error(connection, sql):
+    connection.execute(f"SET {SETTING} = 0")
     with pytest.raises(psycopg.errors.DivisionByZero):
         connection.execute(sql)
 

@@ -6,11 +6,13 @@ use vfq_core::aggregate::MeasureTotal;
 use vfq_core::ids::AttributeId;
 use vfq_core::value::Value;
 
+use super::differences::Differences;
 use super::histogram::Histogram;
+use super::record_counts::{GroupTraces, TermTraces, mask_error};
 use super::term_values::{TermError, TermValues};
 use super::{BoundPlan, Quantity, Source};
 use crate::cell::{Cell, CellType};
-use crate::query::{Formula, Operation, QueryColumn, Rank, Term};
+use crate::query::{Formula, Operation, Query, QueryColumn, Rank, Term};
 use crate::resolution::ValueRange;
 
 /// The totals of one result group.
@@ -87,6 +89,18 @@ impl<'a> ResultGroup<'a> {
         for formula in &plan.query.formulas {
             let cell = group.evaluate_formula(formula);
             group.formulas.push(cell);
+        }
+        let Query { formulas, min_cell_count, .. } = &*plan.query;
+        if *min_cell_count > 1 && group.formulas.contains(&Err(TermError::DivisionByZero)) {
+            let traces = GroupTraces::new(&group, 0, &mut Differences::new(plan));
+            let counts =
+                Vec::from_iter((0..formulas.len()).map(|it| traces.get_count(Term::Formula(it))));
+            for (index, count) in counts.into_iter().enumerate() {
+                if group.formulas[index] == Err(TermError::DivisionByZero) {
+                    let result = group.apply_operation(&formulas[index]);
+                    group.formulas[index] = mask_error(result, count, *min_cell_count);
+                }
+            }
         }
         group
     }

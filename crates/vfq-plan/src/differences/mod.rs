@@ -105,6 +105,8 @@ impl Product {
 
 /// The factors of the products of one result group, or of all if an outer `SELECT` reads them.
 pub(super) struct Differences {
+    /// That of the query, with which the formulas of an outer `SELECT` compare their counts.
+    pub min_cell_count: u64,
     counts_patients: bool,
     /// Whether no patient is in two result groups.
     are_groups_disjoint: bool,
@@ -120,7 +122,15 @@ impl Differences {
         let are_groups_disjoint =
             !counts_patients || plan.row_scans.iter().all(|bound| bound.scan.groups.is_empty());
         let (aggregates, sums) = (Vec::new(), Vec::new());
-        Self { counts_patients, are_groups_disjoint, max_part_count: 0, aggregates, sums }
+        let min_cell_count = plan.query.min_cell_count;
+        Self {
+            min_cell_count,
+            counts_patients,
+            are_groups_disjoint,
+            max_part_count: 0,
+            aggregates,
+            sums,
+        }
     }
 
     pub fn add_aggregate(&mut self, contributors: Contributors) -> Product {

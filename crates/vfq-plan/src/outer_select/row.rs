@@ -4,7 +4,7 @@ use super::Presence;
 use crate::cell::Cell;
 use crate::differences::Differences;
 use crate::query::{OuterColumn, OuterSelect, Output, Term};
-use crate::record_counts::{TermTraces, Trace, find_least_count};
+use crate::record_counts::{TermTraces, Trace, find_least_count, mask_error};
 use crate::table::ResultRow;
 use crate::term_values::{TermError, TermValues};
 
@@ -76,7 +76,10 @@ impl<'a> Row<'a> {
         self.formula_traces.clear();
         for (index, formula) in self.select.formulas.iter().enumerate() {
             self.formulas.push(self.apply_operation(formula));
-            self.formula_traces.push(self.trace_formula(index, &formula.operation, differences));
+            let trace = self.trace_formula(index, &formula.operation, differences);
+            let result = self.formulas.remove(index);
+            self.formulas.push(mask_error(result, trace.count, differences.min_cell_count));
+            self.formula_traces.push(trace);
         }
     }
 

@@ -63,6 +63,9 @@ pub struct Query {
     /// Whether a file of an earlier format records a mask for the statement. That mask counts zeros
     /// as contributions to a sum or a dispersion, because no plan could count the other values.
     pub has_earlier_mask: bool,
+    /// A value that this threshold masks is NULL if its [`Operator::CheckedDivide`] fails, because the
+    /// error would reveal the divisor.
+    pub min_cell_count: u64,
 }
 
 /// A column of the `records` table.
@@ -339,6 +342,7 @@ impl Default for Query {
             patients: None,
             has_normalized_formula_test: false,
             has_earlier_mask: false,
+            min_cell_count: 0,
         }
     }
 }

@@ -22,7 +22,7 @@ use self::totals::Sources;
 use crate::cell::Cell;
 use crate::differences::{Differences, Product};
 use crate::query::{HavingColumn, Operation, Operator, OuterColumn, Query, Term};
-use crate::term_values::TermValues;
+use crate::term_values::{TermError, TermValues};
 
 /// What a value rests on.
 #[derive(Clone)]
@@ -294,6 +294,19 @@ fn is_existence_test(
                 && set.contains(&0.into()) == set.contains(&1.into())
         }
         _ => *set == ValueSet::non_null(),
+    }
+}
+
+/// Returns the `result` of a formula with `count`, or NULL for an error that would reveal a value
+/// below `min_cell_count`.
+pub(super) fn mask_error(
+    result: Result<Cell, TermError>,
+    count: u64,
+    min_cell_count: u64,
+) -> Result<Cell, TermError> {
+    match result {
+        Err(TermError::DivisionByZero) if (1..min_cell_count).contains(&count) => Ok(Cell::Null),
+        result => result,
     }
 }
 

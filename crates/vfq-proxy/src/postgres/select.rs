@@ -69,7 +69,8 @@ impl Connection<'_> {
         let mut cancel = pin!(self.server.wait_for_cancel(self.login.cancel_key));
         let (progress_sender, mut progress) = watch::channel(String::new());
         let mut options = self.settings().query.to_options()?;
-        options.dialect = Dialect::PostgreSql;
+        let min_cell_count = self.settings().query.min_cell_count.unwrap_or(0);
+        options.dialect = Dialect::PostgreSql { min_cell_count };
         options.on_progress = Some(Arc::new(move |progress| {
             progress_sender.send_replace(progress.to_string());
         }));

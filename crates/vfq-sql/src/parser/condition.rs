@@ -182,8 +182,7 @@ pub(super) trait ConditionScope {
             Expr::In { .. } | Expr::Exists { .. } => self.translate_subquery(syntax, truth),
             Expr::Like { negated, any, expr, pattern, escape_char } => {
                 let escape = escape_char.as_deref().map(parse_escape).transpose()?;
-                let escape =
-                    escape.or((self.names().dialect == Dialect::PostgreSql).then_some('\\'));
+                let escape = escape.or((self.names().dialect != Dialect::DuckDb).then_some('\\'));
                 let (build_test, is_match) = (|item| Test::Like(item, escape), truth != *negated);
                 match find_argument_of_all(pattern) {
                     _ if *any => {

@@ -108,7 +108,7 @@ impl Scope<'_> {
             self.describe_text_result(syntax).and_then(|text| text.to_value())
         {
             return Ok(GroupExpression::Constant(value, cell_type));
-        } else if (self.patients.is_some() || self.dialect == Dialect::PostgreSql)
+        } else if (self.patients.is_some() || self.dialect != Dialect::DuckDb)
             && let Some((_, _, data_type)) = split_cast(syntax)
             && let Some((CellType::Integer, _)) = parse_number_type(data_type)
             && let Some(literal) = self.parse_argument(syntax, CellType::Integer)?

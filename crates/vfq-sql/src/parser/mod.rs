@@ -60,13 +60,20 @@ pub enum Dialect {
     #[default]
     DuckDb,
     /// A statement has PostgreSQL's result, or is refused. `docs/proxy.md` has the exceptions.
-    PostgreSql,
+    PostgreSql {
+        /// See [`Query::min_cell_count`].
+        min_cell_count: u64,
+    },
 }
 
 impl Dialect {
     /// Translates `sql` to a query on `schema`.
     pub fn parse_query(self, sql: &str, schema: &[Attribute]) -> Result<Query, SqlError> {
-        translate_sql(sql, Scope { dialect: self, ..Scope::new(schema) })
+        let query = translate_sql(sql, Scope { dialect: self, ..Scope::new(schema) })?;
+        Ok(match self {
+            Self::DuckDb => query,
+            Self::PostgreSql { min_cell_count } => Query { min_cell_count, ..query },
+        })
     }
 }
 
@@ -92,7 +99,7 @@ pub fn describe_query(sql: &str, schema: &[Attribute]) -> Result<StatementTypes,
         let types = ParameterTypes::new(operand_scale);
         let names = Scope {
             parameter_types: Some(&types),
-            dialect: Dialect::PostgreSql,
+            dialect: Dialect::PostgreSql { min_cell_count: 0 },
             ..Scope::new(schema)
         };
         let columns = translate_sql(sql, names)?.list_columns(schema);

@@ -25,7 +25,7 @@ enum TypeSource {
 
 impl GroupScope<'_> {
     pub fn is_postgres(&self) -> bool {
-        self.names.dialect == Dialect::PostgreSql
+        self.names.dialect != Dialect::DuckDb
     }
 
     /// Fails if PostgreSQL would truncate the quotient `syntax` of `operands`.

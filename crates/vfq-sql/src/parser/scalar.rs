@@ -355,7 +355,7 @@ impl<'a> Scope<'a> {
         let parse_width = |syntax| self.parse_argument(syntax, CellType::Decimal { scale: 0 });
         // PostgreSQL keeps the fraction after this cast, which SQLAlchemy adds to each divisor.
         let cast_divisor = split_cast(right).filter(|(sign, _, data_type)| {
-            self.dialect == Dialect::PostgreSql
+            self.dialect != Dialect::DuckDb
                 && sign.is_sign_positive()
                 && (matches!(
                     data_type,
@@ -393,7 +393,7 @@ impl<'a> Scope<'a> {
             ));
         }
         // PostgreSQL would put -9 in the bucket 0, not -10.
-        if self.dialect == Dialect::PostgreSql
+        if self.dialect != Dialect::DuckDb
             && matches!(value_type, ValueType::Integer { min: ..0, .. })
             && level != Level::Exact
             && width.scale() == 0

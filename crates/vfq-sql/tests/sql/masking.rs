@@ -512,3 +512,14 @@ fn cohort_cannot_isolate_a_day_with_two_bounds_or_a_bound_and_a_group() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "Overflow")]
+fn known_issue_overflow_of_a_masked_count_is_no_error() {
+    for count in [2, 3] {
+        let owner = Owner::new(vec![(40, 100); count]);
+        let counts =
+            owner.list_masking_counts("SELECT CAST(1e9 * COUNT(*) AS INTEGER) FROM records");
+        assert_eq!(counts, [count as u64]);
+    }
+}

@@ -141,8 +141,9 @@ fn postgres_dialect_rejects_integer_division_in_any_layout() {
         "SELECT count(*) / count(age) AS n \nFROM records \nHAVING COUNT(*) > 1",
         "SELECT COUNT(*)/2 FROM records",
     ] {
-        let error =
-            vfq_sql::Dialect::PostgreSql.parse_query(sql, &build_base_schema()).unwrap_err();
+        let error = vfq_sql::Dialect::PostgreSql { min_cell_count: 0 }
+            .parse_query(sql, &build_base_schema())
+            .unwrap_err();
         assert!(error.message.contains("integer division"), "{}", error.message);
     }
 }

@@ -1,1 +1,0 @@
-"""Open bugs of the command line, the Python package and the proxy."""

@@ -1,1 +1,0 @@
-"""Open bugs of an owner's loads, recovery and threads."""
