@@ -7,4 +7,4 @@
   apply to it. A peer's set of a later epoch replaces only a logged one, because an offline change can follow an interrupted
   recovery.
 - **Tests:** `scenario_parties_leave_an_abandoned_key_set`
-- **Cost:** None.
+- **Cost:** Alone, this let [replaced nodes sign an abandoned epoch](replaced-nodes-sign-abandoned-epoch.md).

@@ -72,3 +72,32 @@ def known_issue_save_needs_no_lost_entry_after_a_coordinator_restart(network, is
         except vfq.UnavailableError as error:
             return False, str(error)
     return True, "saved"
+
+
+@declare_issue(r"is not ready", on_request="slow")
+def known_issue_node_returns_from_a_higher_abandoned_epoch(network, is_control):
+    """The log of r0 has epoch 2, and its peers are in epoch 1. The control deletes that log."""
+    network.create(3, coordinator_count=2)
+    network.ingest_claims(100)
+    network.run_steward("set-retraction-quota", 0, 500)
+    shutil.copytree(network.directory / "steward", network.directory / "backup")
+    for _ in range(2):
+        network.run_steward("recover")
+        network.wait_until_ready(*NODES)
+    network.simulate_power_loss(*NODES, *COORDINATORS, "o0")
+    for path in ("steward", "r1", "r2", "c0/secret.log-copy", "c1/secret.log-copy"):
+        shutil.rmtree(network.directory / path)
+    (network.directory / "backup").rename(network.directory / "steward")
+    rosters = [network.initialize_party("registry", name) for name in NODES[1:]]
+    network.run_steward("rotate", "--offline", *rosters)
+    for name in (*NODES[1:], *COORDINATORS):
+        network.join_network(name)
+    network.start_servers(*NODES[1:], *COORDINATORS)
+    network.run_steward("recover", "--accept-loss")
+    network.join_network("r0")
+    if is_control:
+        shutil.rmtree(network.directory / "r0/data")
+    network.start_servers("r0")
+    result = network.run_as("r0", "ready", "--timeout=20", check=False)
+    network.wait_until_ready(*NODES[1:])
+    return result.returncode == 0, result.stderr

@@ -26,10 +26,11 @@ pub const GENESIS_FILE: &str = "genesis.bin";
 pub(crate) const KEY_SET_FILE: &str = "key-set.toml";
 
 /// The configuration keys whose values describe the network, and are no local choice.
-const NETWORK_KEYS: [&str; 13] = [
+const NETWORK_KEYS: [&str; 14] = [
     "origin",
     "steward_key",
     "key_set_end_indexes",
+    "replaced_registry_keys",
     "epoch",
     "steward_rotations",
     "registry_keys",
@@ -177,7 +178,12 @@ pub(crate) fn update_config_file<T: Serialize>(
     };
     let mut document = read_document(path)?;
     let previous = previous.map(derive).transpose()?;
-    for (key, item) in derive(next)?.iter() {
+    let derived = derive(next)?;
+    // An empty list is omitted, and a steward from a backup can have continued with listed keys.
+    if !derived.contains_key("replaced_registry_keys") {
+        document.remove("replaced_registry_keys");
+    }
+    for (key, item) in derived.iter() {
         let is_outdated = match &previous {
             Some(previous) => {
                 previous.get(key).is_none_or(|previous| previous.to_string() != item.to_string())

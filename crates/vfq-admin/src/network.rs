@@ -22,16 +22,16 @@ use crate::{AdminError, Change, Enrollment, Membership, RosterRow};
 pub const NETWORK_FILE: &str = "network.vfq";
 
 const NETWORK_FORMAT: FileFormat = FileFormat { magic: b"vfq-network\n", version: 2 };
-/// Lacks `min_voter_count`, and is still written until the registry's membership changes.
+/// Lacks `min_voter_count` and `ended_node_keys`, and is still written while those can be derived.
 const PREVIOUS_NETWORK_FORMAT: FileFormat = FileFormat { version: 1, ..NETWORK_FORMAT };
 
 /// The end index of a key set before an epoch of an earlier release, whose abandoned history had an
 /// unknown length: TOML's largest integer.
 const UNBOUNDED_END_INDEX: u64 = i64::MAX as u64;
 
-/// The content of a network file. In format version 1, `VoterCount` is `()`.
+/// The content of a network file. In format version 1, `VoterCount` and `Keys` are `()`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Network<VoterCount = usize> {
+pub struct Network<VoterCount = usize, Keys = BTreeSet<PublicKey>> {
     /// Orders the files of one network. It follows the clock, so it also rises after the steward
     /// has restored a backup.
     pub(crate) revision: u64,
@@ -47,18 +47,21 @@ pub struct Network<VoterCount = usize> {
     pub membership: Membership,
     /// The fewest voters that the registry has had.
     min_voter_count: VoterCount,
+    /// The replaced keys of nodes as of the last time that every earlier key set had an end index.
+    /// The keys that a pending set replaces still sign.
+    ended_node_keys: Keys,
 }
 
 impl Signable for Network {
     const DOMAIN: &'static str = "vfq/network-file/v2";
 }
 
-impl Signable for Network<()> {
+impl Signable for Network<(), ()> {
     const DOMAIN: &'static str = "vfq/network-file/v1";
 }
 
-impl<VoterCount> Network<VoterCount> {
-    fn with_min_voter_count<T>(self, min_voter_count: T) -> Network<T> {
+impl<VoterCount, Keys> Network<VoterCount, Keys> {
+    fn with_node_history<T, U>(self, min_voter_count: T, ended_node_keys: U) -> Network<T, U> {
         let Self {
             revision,
             genesis,
@@ -76,7 +79,20 @@ impl<VoterCount> Network<VoterCount> {
             checkpoint_size,
             membership,
             min_voter_count,
+            ended_node_keys,
         }
+    }
+
+    /// Returns the keys that nodes have had, and that `key_set` lacks.
+    pub(crate) fn list_replaced_node_keys(&self) -> BTreeSet<PublicKey> {
+        let keys = self.membership.list_registry_keys();
+        keys.filter(|key| self.key_set.body.find_node(key).is_none()).collect()
+    }
+
+    /// Returns `ended_node_keys`, unless `key_set` is pending.
+    fn derive_ended_node_keys(&self) -> Option<BTreeSet<PublicKey>> {
+        (self.key_set.body.sequence as usize == self.key_set_end_indexes.len())
+            .then(|| self.list_replaced_node_keys())
     }
 
     fn verify_signature(signed: Signed<Self>) -> Result<Self, String>
@@ -149,6 +165,7 @@ impl Network {
             checkpoint_size: 0,
             membership,
             min_voter_count,
+            ended_node_keys: BTreeSet::new(),
         })
     }
 
@@ -179,9 +196,11 @@ impl Network {
 
     /// Signs the content and writes it to `path`.
     pub fn write(&self, path: &Path, steward_key: &SecretKey) -> Result<(), FileError> {
-        if self.key_set.body.nodes.is_empty() {
+        if self.key_set.body.nodes.is_empty()
+            && self.derive_ended_node_keys().unwrap_or_default() == self.ended_node_keys
+        {
             let signed =
-                Signed::sign(self.clone().with_min_voter_count(()), self.id(), steward_key);
+                Signed::sign(self.clone().with_node_history((), ()), self.id(), steward_key);
             return PREVIOUS_NETWORK_FORMAT.write(path, &signed);
         }
         NETWORK_FORMAT.write(path, &Signed::sign(self.clone(), self.id(), steward_key))
@@ -207,8 +226,15 @@ impl Network {
     pub fn build_trust(&self) -> Trust {
         let Genesis { origin, steward_key, .. } = &self.genesis.body;
         let key_set_end_indexes = self.key_set_end_indexes.clone();
+        let is_replaced = |key: &PublicKey| self.key_set.body.find_node(key).is_none();
         let mut trust = Trust {
             key_set_end_indexes,
+            replaced_registry_keys: self
+                .ended_node_keys
+                .iter()
+                .copied()
+                .filter(is_replaced)
+                .collect(),
             epoch: self.key_set.body.epoch.number,
             steward_rotations: self.key_set.body.steward.rotations.clone(),
             ..Trust::new(origin, *steward_key)
@@ -242,9 +268,10 @@ impl Network {
     pub(crate) fn read_with_content(path: &Path) -> Result<(Self, Vec<u8>), FileError> {
         let content = std::fs::read(path).map_err(FileError::with_path(path))?;
         let result = match PREVIOUS_NETWORK_FORMAT.decode(&content) {
-            Ok(signed) => Network::<()>::verify_signature(signed).map(|network| {
+            Ok(signed) => Network::<(), ()>::verify_signature(signed).map(|network| {
                 let min_voter_count = network.estimate_min_voter_count();
-                network.with_min_voter_count(min_voter_count)
+                let ended_node_keys = network.derive_ended_node_keys().unwrap_or_default();
+                network.with_node_history(min_voter_count, ended_node_keys)
             }),
             Err(_) => NETWORK_FORMAT.decode(&content).and_then(Self::verify_signature),
         };
@@ -279,6 +306,21 @@ impl Network {
         if !logged_set.body.is_replaced_by(&self.key_set.body) && !is_own_set_pending {
             self.set_key_set(logged_set);
         }
+        self.update_ended_node_keys();
+    }
+
+    /// Adopts the `key_set` of a new epoch, which continues the history of `state`.
+    pub(crate) fn start_epoch(&mut self, state: &Replica, key_set: Signed<RegistryKeySet>) {
+        self.key_set_end_indexes.truncate(state.catalog().key_set().body.sequence as usize);
+        self.key_set_end_indexes.resize(key_set.body.sequence as usize, state.tree_size());
+        self.key_set = key_set;
+        self.update_ended_node_keys();
+    }
+
+    fn update_ended_node_keys(&mut self) {
+        if let Some(keys) = self.derive_ended_node_keys() {
+            self.ended_node_keys = keys;
+        }
     }
 
     /// Adopts `key_set`, which need not be logged, if the steward has signed it after the current
@@ -296,12 +338,20 @@ impl Network {
     /// Returns whether a new epoch may continue from `state`, which was verified without end indexes.
     ///
     /// An end index holds for one history, and `state` can be of another. So `state` may exceed it,
-    /// unless a majority of that set's keys has been replaced.
+    /// unless a majority of that set's keys has been replaced. Without an end index, the set must
+    /// have a majority that the trust file accepts.
     pub(crate) fn can_continue_from(&self, state: &RegistryState) -> bool {
         let (key_set, current) = (&state.catalog().key_set().body, &self.key_set.body);
         let end_index = self.key_set_end_indexes.get(key_set.sequence as usize);
         let current_keys = key_set.keys.iter().filter_map(|key| current.find_key(&key.public_key));
-        end_index.is_none_or(|&end_index| state.tree_size() <= end_index)
+        let trust = self.build_trust();
+        let accepted_keys = key_set
+            .keys
+            .iter()
+            .filter(|key| !trust.replaced_registry_keys.contains(&key.public_key));
+        let may_sign = trust.get_end_index(key_set).is_some()
+            || accepted_keys.count() >= key_set.quorum_size();
+        may_sign && end_index.is_none_or(|&end_index| state.tree_size() <= end_index)
             || current_keys.count() >= key_set.quorum_size()
     }
 

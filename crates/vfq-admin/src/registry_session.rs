@@ -62,8 +62,12 @@ impl RegistrySession {
     }
 
     /// Returns a verified snapshot that includes the writes of this session, and the blocks of its
-    /// log that no coordinator has stored.
-    pub async fn fetch_snapshot(&self) -> Result<(SignedSnapshot, UncopiedBlocks), AdminError> {
+    /// log that no coordinator has stored. Its sender first gets the blocks that it lacks of
+    /// the `previous` result, which no other party may have after a recovery.
+    pub async fn fetch_snapshot(
+        &self,
+        previous: Option<&(SignedSnapshot, UncopiedBlocks)>,
+    ) -> Result<(SignedSnapshot, UncopiedBlocks), AdminError> {
         let fetch_from = async |link: &Link| {
             let response = tokio::select! {
                 response = call_server(link, &CopyRequest::ReadUncopiedLog) => response.ok()?,
@@ -74,10 +78,21 @@ impl RegistrySession {
             let position = (checkpoint.signed().epoch_number(), checkpoint.size());
             (position >= (self.trust.epoch, self.known_size)).then_some((*snapshot, blocks))
         };
+        let supply_blocks = async |link: &Link, snapshot: &SignedSnapshot| {
+            let Some((previous, blocks)) = previous else { return false };
+            // A longer copy is of an abandoned history.
+            previous.get_checkpoint().body.size <= snapshot.get_checkpoint().body.size
+                && blocks.supply_node(link).await
+        };
         let deadline = Instant::now() + STATE_TIMEOUT;
         let (leader, links) = ([self.client.get_leader()], self.client.links());
         for link in leader.iter().chain(links.iter().cycle()) {
             match fetch_from(link).await {
+                Some((snapshot, _)) if supply_blocks(link, &snapshot).await => {
+                    if let Some(copy) = fetch_from(link).await {
+                        return Ok(copy);
+                    }
+                }
                 Some(copy) => return Ok(copy),
                 None if Instant::now() < deadline => sleep(RETRY_DELAY).await,
                 None => break,

@@ -54,6 +54,11 @@ impl Checkpoint {
         }
         let quorum = trust.min_signatures.max(keys.len() / 2 + 1);
         ensure!(signers.len() >= quorum, "the checkpoint has fewer than {quorum} signers");
+        let is_current = |&&&key: &&&_| !trust.replaced_registry_keys.contains(&HexKey(key));
+        ensure!(
+            end_index.is_some() || signers.iter().filter(is_current).count() >= quorum,
+            "without those in replaced_registry_keys, the checkpoint has fewer than {quorum} signers"
+        );
         let known_rotations =
             Vec::from_iter(trust.steward_rotations.iter().map(|known| Rotation {
                 anchor_count: known.anchor_count,

@@ -21,6 +21,8 @@ pub struct Trust {
     pub(crate) min_signatures: usize,
     #[serde(default)]
     pub(crate) key_set_end_indexes: Vec<u64>,
+    #[serde(default)]
+    pub(crate) replaced_registry_keys: Vec<HexKey>,
     /// `key_set_end_indexes` does not apply to later epochs.
     #[serde(default)]
     pub(crate) epoch: u32,

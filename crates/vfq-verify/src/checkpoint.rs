@@ -44,6 +44,10 @@ pub enum CheckpointError {
         "a replaced key of the steward signed the key set, and only {known_count} of the checkpoint's signers are in registry_keys"
     )]
     ReplacedSteward { known_count: u32 },
+    #[error(
+        "{replaced_count} of the checkpoint's signers are in replaced_registry_keys, and fewer than {threshold} are not"
+    )]
+    ReplacedNodes { replaced_count: usize, threshold: usize },
 }
 
 /// The reason that a receipt is not accepted.
@@ -90,7 +94,7 @@ impl VerifiedCheckpoint {
                 .map_err(|_| CheckpointError::InvalidSignature)?;
         }
         batch.add(key_set, network, steward.get_key(&trust.steward_key));
-        let mut known_count = 0;
+        let (mut known_count, mut replaced_count) = (0, 0);
         let (text, mut seen_indexes) = (body.to_text(), BTreeSet::new());
         for signature in signatures {
             let key = (key_set.body.keys.get(usize::from(signature.key_index)))
@@ -98,6 +102,10 @@ impl VerifiedCheckpoint {
                 .ok_or(CheckpointError::InvalidKeyIndex(signature.key_index))?;
             batch.add_bytes(text.as_bytes(), &signature.signature, &key.public_key);
             known_count += u32::from(trust.registry_keys.contains(&key.public_key));
+            replaced_count += usize::from(trust.replaced_registry_keys.contains(&key.public_key));
+        }
+        if end_index.is_none() && signatures.len() - replaced_count < threshold {
+            return Err(CheckpointError::ReplacedNodes { replaced_count, threshold });
         }
         if !trust.is_steward_current(&key_set.body)
             && known_count < trust.min_known_signatures.max(1)

@@ -23,6 +23,10 @@ pub struct Trust {
     /// without a session against replaced keys, and keeps earlier checkpoints valid.
     #[serde(default)]
     pub key_set_end_indexes: Vec<u64>,
+    /// The keys of nodes that were replaced or removed. Their signatures count only for a key set
+    /// with an end index, because an abandoned history can have any `sequence` and any epoch.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replaced_registry_keys: Vec<PublicKey>,
     /// The latest epoch that the holder accepts. Its sessions forget checkpoints of earlier ones.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub epoch: u32,
@@ -46,6 +50,7 @@ impl Trust {
             steward_key,
             min_signatures: 0,
             key_set_end_indexes: Vec::new(),
+            replaced_registry_keys: Vec::new(),
             epoch: 0,
             steward_rotations: Vec::new(),
             registry_keys: Vec::new(),
@@ -60,6 +65,12 @@ impl Trust {
             steward_rotations: catalog.rotations().to_vec(),
             ..Self::new(catalog.origin(), *catalog.genesis_key())
         }
+    }
+
+    /// Returns the trust for a copy of the log, whose key set may have ended since, and below the
+    /// copy's size in another history.
+    pub fn without_key_set_ends(self) -> Self {
+        Self { key_set_end_indexes: Vec::new(), replaced_registry_keys: Vec::new(), ..self }
     }
 
     /// Returns whether no rotation of `steward_rotations` has replaced the signer of `key_set`.

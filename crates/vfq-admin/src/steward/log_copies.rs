@@ -82,7 +82,8 @@ impl Steward {
         &self,
         session: &RegistrySession,
     ) -> Result<Replica, AdminError> {
-        let (snapshot, blocks) = session.fetch_snapshot().await?;
+        let previous = self.read_copy_file().ok().flatten();
+        let (snapshot, blocks) = session.fetch_snapshot(previous.as_ref()).await?;
         if let Err(error) = COPY_FORMAT.write(&self.get_copy_file(), &(&snapshot, blocks)) {
             self.wait_for_coordinator_copy(&snapshot.sealed.state, error.into()).await?;
         }
@@ -115,7 +116,9 @@ impl Steward {
         self._lock.lock().map_err(FileError::with_path(&self.config_file))?;
         // A command that has run meanwhile has stored the write too.
         if read_own_end() == own_end {
-            COPY_FORMAT.write(&self.get_copy_file(), &(copy, UncopiedBlocks::default()))?;
+            // After an interrupted recovery, no other party may have the stored blocks.
+            let blocks = self.read_copy_file().ok().flatten().map(|(_, blocks)| blocks);
+            COPY_FORMAT.write(&self.get_copy_file(), &(copy, blocks.unwrap_or_default()))?;
         }
         Ok(())
     }
@@ -261,7 +264,7 @@ impl Steward {
     }
 
     pub(super) fn build_copy_trust(&self) -> Trust {
-        Trust { key_set_end_indexes: Vec::new(), ..self.network.build_trust() }
+        self.network.build_trust().without_key_set_ends()
     }
 
     fn get_copy_file(&self) -> PathBuf {

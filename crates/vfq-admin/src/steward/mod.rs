@@ -4,6 +4,7 @@ mod history_selection;
 mod log_copies;
 mod losses;
 mod recovery;
+mod recovery_attempt;
 mod registry_nodes;
 mod rotation;
 
@@ -114,7 +115,7 @@ impl Steward {
             return Err(AdminError::LostEnrollment(lost.party.name));
         }
         self.network.adopt_state(state);
-        Ok(())
+        self.repeat_key_replacements().map(drop)
     }
 
     /// Returns the network, from whose membership changes are planned.

@@ -59,7 +59,7 @@ impl Steward {
         }
         let mut copies = self.collect_copies().await;
         if let Some((_, copy)) = &copies.longest {
-            self.network.adopt_signed_key_set(&copy.get_checkpoint().key_set);
+            self.adopt_reported_key_set(&copy.get_checkpoint().key_set)?;
         }
         let client = RegistryClient::new(&self.network.membership.list_registry_nodes(), &self.key);
         let announcement = self.announce_rotation();
@@ -68,6 +68,8 @@ impl Steward {
             never = announcement => match never {},
         };
         let links = Vec::from_iter(&links);
+        let mut attempt = self.read_recovery_attempt();
+        let epoch_number = epoch_number.max(attempt.epoch_number.saturating_add(1));
         // A network file from a backup can list only coordinators that have been replaced since.
         if !copies.silent_names.is_empty()
             && let Ok(log) = self.read_latest_node_log(links.clone()).await
@@ -89,6 +91,8 @@ impl Steward {
             // Without a valid log, the nodes would stay stopped.
             self.read_latest_node_log(links.clone()).await?;
         }
+        attempt.epoch_number = epoch_number;
+        self.store_recovery_attempt(&attempt)?;
         let links = self.call_majority(links, &[CopyRequest::Stop(epoch_number)]).await?;
         let links = Vec::from_iter(links.into_iter().map(|(link, _)| link));
 
@@ -104,8 +108,10 @@ impl Steward {
         if *self.network.get_steward_key() != self.key.public_key() {
             return Err(FileError::invalid(&self.config_file, super::WRONG_KEY_REASON).into());
         }
+        self.repeat_key_replacements()?;
+        let attempted_sequence = attempt.key_set.as_ref().map_or(0, |signed| signed.body.sequence);
         let mut next = RegistryKeySet {
-            sequence: self.network.key_set.body.sequence + 1,
+            sequence: self.network.key_set.body.sequence.max(attempted_sequence) + 1,
             first_index: size,
             steward: self
                 .network
@@ -120,10 +126,7 @@ impl Steward {
         if next.keys.len() != state.catalog().key_set().body.keys.len() {
             next.set_nodes(next.list_nodes());
         }
-        let end_indexes = &mut self.network.key_set_end_indexes;
-        end_indexes.truncate(state.catalog().key_set().body.sequence as usize);
-        end_indexes.resize(next.sequence as usize, size);
-        self.network.key_set = Signed::sign(next, self.network.id(), &self.key);
+        self.network.start_epoch(state, Signed::sign(next, self.network.id(), &self.key));
         let (mut next_state, key_set) = (state.clone(), &self.network.key_set);
         let convert_error = |error: Rejection| AdminError::Rejected(error.into());
         next_state.apply_write(&Write::InstallKeySet(key_set.clone())).map_err(convert_error)?;
@@ -132,14 +135,11 @@ impl Steward {
         self.network.membership.adopt_enrollments(&next_state);
         report_losses(&self.store_losses(losses)?)
             .map_err(FileError::with_path("standard output".as_ref()))?;
-        let started_nodes = self.call_majority(links, &requests).await?;
+        attempt.key_set = Some(self.network.key_set.clone());
+        self.store_recovery_attempt(&attempt)?;
+        self.call_majority(links, &requests).await?;
         self.store_network()?;
-        // The next copy replaces this one.
-        if let Ok(Some((copy, blocks))) = self.read_copy_file()
-            && copy.get_checkpoint().body.size <= size
-        {
-            join_all(started_nodes.iter().map(|(link, _)| blocks.supply_node(link))).await;
-        }
+        self.remove_recovery_attempt();
 
         let state = self.store_copy(&RegistrySession::new(&self.network, &self.key)).await?;
         self.network.adopt_state(&state);
@@ -174,14 +174,30 @@ impl Steward {
         }
     }
 
-    /// Adopts a later key set from the copies, without the registry. A network file from a backup
-    /// can lack one, and the nodes ignore a key set that does not follow theirs.
-    pub async fn adopt_copied_key_set(&mut self) {
+    /// Adopts a later key set from the copies or an interrupted recovery, without the registry. The
+    /// network file can lack one, and the nodes ignore a key set that does not follow theirs.
+    pub async fn adopt_copied_key_set(&mut self) -> Result<(), AdminError> {
         if let Some((_, copy)) = self.collect_copies().await.longest
             && copy.get_checkpoint().key_set.body.supersedes(&self.network.key_set.body)
         {
             self.network.adopt_state(&copy.sealed.state);
         }
+        self.adopt_attempted_key_set();
+        self.repeat_key_replacements().map(drop)
+    }
+
+    /// Adopts `key_set` if it is later, without any replaced key in it. Returns whether it is later.
+    fn adopt_reported_key_set(
+        &mut self,
+        key_set: &Signed<RegistryKeySet>,
+    ) -> Result<bool, AdminError> {
+        let is_later = self.network.adopt_signed_key_set(key_set);
+        // A node with a new key halts when a peer sends it `key_set`, and then needs the successor.
+        if self.repeat_key_replacements()? {
+            self.check_node_addresses(&[])?;
+            self.store_network()?;
+        }
+        Ok(is_later)
     }
 
     /// Returns the voters that answer, which are a majority, and the number of the next epoch. With
@@ -204,9 +220,9 @@ impl Steward {
         let mut deadline = Instant::now() + MAJORITY_TIMEOUT;
         while let Ok(Some((link, report))) = timeout_at(deadline, probes.next()).await {
             if let Some(key_set) = &report.key_set
-                && self.network.adopt_signed_key_set(key_set)
+                && self.adopt_reported_key_set(key_set)?
             {
-                client.accept_key_set(&key_set.body);
+                client.accept_key_set(&self.network.key_set.body);
                 probes = client.links().iter().cloned().map(probe_node).collect();
             }
             if report.epoch_number.saturating_sub(self.network.key_set.body.epoch.number)

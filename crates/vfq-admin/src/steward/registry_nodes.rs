@@ -135,6 +135,38 @@ impl Steward {
         self.sign_key_set(next)
     }
 
+    /// Signs a successor if the adopted key set has keys that the network file has replaced, and
+    /// returns whether it did. A steward from a backup can replace keys without knowing of that set.
+    pub(super) fn repeat_key_replacements(&mut self) -> Result<bool, AdminError> {
+        let (current, stored) = (self.network.key_set.body.clone(), &self.stored_network);
+        if *self.network.get_steward_key() != self.key.public_key() {
+            return Ok(false);
+        }
+        let (replaced_keys, mut nodes) = (stored.list_replaced_node_keys(), current.list_nodes());
+        let mut replaced_count = 0;
+        for (enrollment, key) in stored.iter_nodes() {
+            let node = nodes.iter_mut().find(|node| u32::from(node.index) == enrollment.id);
+            if let Some(node) = node.filter(|node| replaced_keys.contains(&node.key.public_key)) {
+                node.key = key;
+                replaced_count += 1;
+                self.network.membership.insert(enrollment.clone());
+            }
+        }
+        if replaced_count == 0 {
+            return Ok(false);
+        }
+        let mut next = self.build_next_key_set(&[])?;
+        self.set_nodes(&mut next, nodes);
+        if current.nodes.is_empty() {
+            next.nodes.clear();
+        }
+        if replaced_count >= current.quorum_size() || !self.network.is_key_set_logged() {
+            (next.first_index, next.epoch.is_closed) = (0, true);
+        }
+        self.network.key_set = Signed::sign(next, self.network.id(), &self.key);
+        Ok(true)
+    }
+
     /// Logs a key set in which `node` votes or does not.
     async fn set_voter(&mut self, node: &Enrollment, is_voter: bool) -> Result<(), AdminError> {
         // An earlier attempt may have stored a key set.

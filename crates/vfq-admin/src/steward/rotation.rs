@@ -116,6 +116,7 @@ impl Steward {
         if !options.is_offline {
             steward.log_rotation(options, &signers).await?;
         } else if !steward.adopt_signed_rotation(steward.key.public_key())? {
+            steward.adopt_attempted_key_set();
             steward.network.key_set = steward.sign_rotation(options, &signers, true)?;
         } else if !options.is_satisfied_by(&steward.network) {
             // Servers may admit only the old key, which invalid `options` must not remove.

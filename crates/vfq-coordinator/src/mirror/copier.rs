@@ -52,8 +52,7 @@ impl Copier {
         let copy = SharedCopy::open(directory, trust, max_file_count).await?;
         let checkpoint = copy.run(|store| Ok(store.get_end_checkpoint().cloned())).await?;
         if let Some(checkpoint) = &checkpoint {
-            // A key set may have ended since, and below this size in another history.
-            let trust = Trust { key_set_end_indexes: Vec::new(), ..trust.clone() };
+            let trust = trust.clone().without_key_set_ends();
             let verified = VerifiedCheckpoint::verify(&trust, checkpoint);
             mirror.copied_checkpoint.get_or_init(|| verified.ok());
             registry.accept_key_set(&checkpoint.key_set.body);

@@ -29,6 +29,38 @@ fn replace_registry(network: &mut Network, key_index: u32, kept_count: usize) {
 }
 
 #[test]
+fn both_count_replaced_nodes_only_for_a_key_set_with_an_end_index() {
+    let keys = Vec::from_iter((0..5).map(|index| derive_key("registry", index).public_key()));
+    for (epoch_number, sequence, replaced_count, is_valid) in [
+        (1, 1, 5, true),
+        (1, 2, 5, false),
+        (1, 9, 3, false),
+        (2, 1, 5, false),
+        (2, 9, 3, false),
+        (2, 1, 0, true),
+    ] {
+        let mut network = NETWORK.clone();
+        let mut key_set = network.registry.state().catalog().key_set().body.clone();
+        (key_set.epoch.number, key_set.sequence) = (epoch_number, sequence);
+        let signed = Signed::sign(key_set, build_trust().network(), &derive_key("steward", 0));
+        network.registry.submit(&Write::InstallKeySet(signed)).unwrap();
+        let trust = Trust {
+            epoch: 1,
+            key_set_end_indexes: vec![i64::MAX as u64; 2],
+            replaced_registry_keys: keys[..replaced_count].to_vec(),
+            ..build_trust()
+        };
+        match compare_on_file(&save_answer(&network), &trust, "replaced nodes") {
+            Ok(_) => assert!(is_valid, "epoch {epoch_number}, sequence {sequence}"),
+            Err(errors) => {
+                let has_reason = |error: &String| error.contains("replaced_registry_keys");
+                assert!(!is_valid && errors.iter().all(has_reason), "{errors:?}");
+            }
+        }
+    }
+}
+
+#[test]
 fn both_accept_earlier_answers_and_trust_files_but_nothing_new_from_a_replaced_key() {
     let rotate_key = |network: &Network, key_index, signers: &[(&str, u32)], threshold| {
         let signers = Vec::from_iter(signers.iter().map(|&(role, index)| derive_key(role, index)));

@@ -111,7 +111,7 @@ impl CopyStore {
             blocks: Arc::new(BlockStore::new(directory.clone())),
             directory,
             // An end index may be of a later history than the copy's.
-            trust: Trust { key_set_end_indexes: Vec::new(), ..trust },
+            trust: trust.without_key_set_ends(),
             max_file_count,
             snapshot: None,
             unreachable_end: None,

@@ -42,7 +42,9 @@ impl UncopiedBlocks {
     }
 
     /// Sends the node at `link` each block that it lacks, once it has found that its peers do too.
-    pub async fn supply_node(&self, link: &Link) {
+    /// Returns whether it has sent any.
+    pub async fn supply_node(&self, link: &Link) -> bool {
+        let mut has_sent = false;
         for (id, block) in &self.0 {
             let supply_block = async {
                 loop {
@@ -55,6 +57,7 @@ impl UncopiedBlocks {
                         Ok(CopyResponse::Report(report)) if report.lost_blocks.contains(*id) => {
                             let request = CopyRequest::WriteBlocks(*id, block.clone());
                             if call_server(link, &request).await.is_ok() {
+                                has_sent = true;
                                 return false;
                             }
                         }
@@ -65,8 +68,9 @@ impl UncopiedBlocks {
             };
             let is_finished = timeout(SUPPLY_TIMEOUT, supply_block).await.unwrap_or(true);
             if is_finished {
-                return;
+                break;
             }
         }
+        has_sent
     }
 }

@@ -417,10 +417,22 @@ impl Node {
         let is_abandoned = key_set.body.has_later_epoch(&self.key_set.body)
             && self.get_logged_key_set() == Some(&self.key_set);
         if (is_abandoned || key_set.body.supersedes(&self.key_set.body))
+            && !self.restores_replaced_key(&key_set.body)
             && check_key_set(key_set, &self.settings.genesis.body).is_ok()
         {
             self.adopt_key_set(key_set.clone(), environment);
         }
+    }
+
+    /// Returns whether `key_set` has a key that the log has replaced. It is then of an abandoned
+    /// history, whatever its numbers, unless a later key of the steward has signed it.
+    fn restores_replaced_key(&self, key_set: &RegistryKeySet) -> bool {
+        let Ok(incarnation) = &self.incarnation else { return false };
+        let mut replaced_keys = incarnation.store.machine.state.get_replaced_keys().iter();
+        self.key_set.body.continues_steward(key_set)
+            && replaced_keys.any(|(key, _)| {
+                key_set.find_node(key).is_some() && self.key_set.body.find_node(key).is_none()
+            })
     }
 
     fn adopt_key_set(

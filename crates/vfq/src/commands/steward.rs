@@ -353,7 +353,7 @@ impl ChangeArguments {
         let network_file = steward.get_network_file();
         let changes = block_on(async {
             if is_offline {
-                steward.adopt_copied_key_set().await;
+                steward.adopt_copied_key_set().await?;
             } else {
                 steward.connect().await?;
             }

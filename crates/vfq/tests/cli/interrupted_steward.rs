@@ -11,9 +11,10 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::json;
 use vfq_core::format_version::FormatVersion;
+use vfq_core::keys::PublicKey;
 
 use crate::deployment::{COORDINATORS, Deployment, NODES, STEWARD};
-use crate::disaster::{SQL, cut_power, erase_nodes};
+use crate::disaster::{SQL, cut_power, erase_nodes, extend_log};
 
 /// Logs a line before and after each file write, and before each request about the copies. Every
 /// other request is between two of those.
@@ -112,6 +113,41 @@ impl Scenario {
         self.deployment.start_server("r2");
     }
 
+    /// Cuts the power of nodes and coordinators, and replaces the nodes with `names` while all are down.
+    /// Returns the replaced keys.
+    fn replace_nodes_offline(&mut self, names: &[&str]) -> Vec<PublicKey> {
+        let old_keys = self.list_node_keys();
+        cut_power(&mut self.deployment, &NODES);
+        COORDINATORS.iter().for_each(|name| self.deployment.kill_server(name));
+        for name in names {
+            fs::remove_dir_all(self.deployment.get_path(name)).unwrap();
+            self.deployment.initialize_party("registry", name);
+        }
+        self.run_steward(&format!("rotate --offline {}.csv", names.join(".csv ")));
+        names.iter().for_each(|name| self.join_network(name));
+        let new_keys = self.list_node_keys();
+        old_keys.into_iter().filter(|key| !new_keys.contains(key)).collect()
+    }
+
+    fn list_node_keys(&self) -> Vec<PublicKey> {
+        let network = self.deployment.read_network();
+        network.key_set().body.keys.iter().map(|key| key.public_key).collect()
+    }
+
+    fn start_nodes_and_coordinators(&mut self) {
+        NODES.iter().chain(&COORDINATORS).for_each(|name| self.deployment.start_server(name));
+    }
+
+    /// Runs `recover` `count` times, and then restores the steward's directory from before.
+    fn abandon_epochs(&self, count: usize) {
+        let directory = self.deployment.get_path("steward");
+        let paths = fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().path());
+        let files = Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)));
+        (0..count).for_each(|_| drop(self.run_steward("recover")));
+        fs::remove_file(directory.join("log-copy.vfq")).unwrap();
+        files.into_iter().for_each(|(content, path)| fs::write(path, content).unwrap());
+    }
+
     fn join_and_restart(&mut self, names: &[&str]) {
         for name in names {
             self.deployment.kill_server(name);
@@ -189,6 +225,88 @@ fn rotation_of_the_key_can_be_killed_at_each_step() {
 #[test]
 fn recovery_can_be_killed_at_each_step() {
     interrupt_command(|_, _| "recover".to_owned());
+}
+
+#[test]
+fn offline_replacement_follows_recoveries_that_are_killed_at_each_step() {
+    // Each replacement waits for the coordinators, so the steps are divided among scenarios.
+    const SCENARIO_COUNT: usize = 4;
+    let run_steps = |first_index| {
+        let mut scenario = Scenario::start();
+        for step_index in (first_index..).step_by(SCENARIO_COUNT) {
+            let mut kills = 0..scenario.rng.random_range(1..=2);
+            let is_last = |index, _: &str| index == step_index;
+            if !kills.all(|_| scenario.kill_steward("recover", is_last).is_some()) {
+                assert!(step_index >= 8, "`steward recover` has only {step_index} steps");
+                break;
+            }
+            let names = &NODES[scenario.rng.random_range(1..=2)..];
+            let replaced_keys = scenario.replace_nodes_offline(names);
+            assert_eq!(replaced_keys.len(), names.len());
+            let expected_keys = scenario.list_node_keys();
+            scenario.start_nodes_and_coordinators();
+            scenario.run_steward("recover");
+            assert_eq!(scenario.list_node_keys(), expected_keys);
+            let trust = scenario.deployment.read_network().build_trust();
+            assert!(replaced_keys.iter().all(|key| trust.replaced_registry_keys.contains(key)));
+            NODES.iter().for_each(|name| scenario.deployment.wait_until_ready(name));
+        }
+        scenario.assert_service();
+    };
+    std::thread::scope(|scope| {
+        (0..SCENARIO_COUNT).for_each(|index| drop(scope.spawn(move || run_steps(index))));
+    });
+}
+
+#[test]
+fn recovery_keeps_the_offline_replacement_of_a_steward_from_a_backup() {
+    for (epoch_count, names) in [(1, &NODES[2..]), (2, &NODES[1..])] {
+        let mut scenario = Scenario::start();
+        scenario.abandon_epochs(epoch_count);
+        scenario.replace_nodes_offline(names);
+        let expected_keys = scenario.list_node_keys();
+        scenario.start_nodes_and_coordinators();
+        // A new node halts if the abandoned key set has a higher sequence than its own.
+        let output = scenario.deployment.run_command(&format!("steward recover {STEWARD}"));
+        assert!(matches!(output.exit_code, Some(0 | 5)), "{}", output.stderr);
+        assert_eq!(scenario.list_node_keys(), expected_keys);
+        scenario.join_and_restart(&NODES);
+        scenario.run_steward("recover");
+        assert_eq!(scenario.list_node_keys(), expected_keys);
+        scenario.assert_service();
+    }
+}
+
+#[test]
+fn trust_file_rejects_the_replaced_nodes_of_an_abandoned_epoch() {
+    let mut scenario = Scenario::start();
+    scenario.run_steward("set-retraction-quota 0 500");
+    // The next epoch has the number 1 and the sequence 2.
+    scenario.abandon_epochs(3);
+    scenario.deployment.query_rows("--save abandoned.vfq", SQL);
+    let verify = "verify --trust steward/trust.toml abandoned.vfq";
+    scenario.deployment.run_command(verify).assert_success();
+    scenario.replace_nodes_offline(&NODES);
+    for name in COORDINATORS {
+        let copy_directory = scenario.deployment.get_path(&format!("{name}/secret.log-copy"));
+        fs::remove_dir_all(copy_directory).unwrap();
+    }
+    scenario.start_nodes_and_coordinators();
+    assert!(scenario.run_steward("recover --accept-loss").contains("Started epoch 1 "));
+    scenario.deployment.run_command(verify).assert_failure(4, "replaced_registry_keys");
+}
+
+#[test]
+fn command_after_an_interrupted_recovery_keeps_the_entries_of_the_stewards_copy() {
+    let mut scenario = Scenario::start();
+    COORDINATORS.iter().for_each(|name| scenario.deployment.kill_server(name));
+    extend_log(&scenario.deployment);
+    erase_nodes(&mut scenario.deployment);
+    COORDINATORS.iter().for_each(|name| scenario.deployment.start_server(name));
+    let is_last = |_, line: &str| line.contains("replaced a file") && line.contains("network.vfq");
+    scenario.kill_steward("recover", is_last).unwrap();
+    scenario.run_steward("set-retraction-quota 0 500");
+    scenario.assert_service();
 }
 
 #[test]
