@@ -14,5 +14,5 @@ are those of its time. [Benchmarks](../docs/benchmarks.md) has the current ones.
 | Owners | [Storage](owner-storage.md), [reading files](ingest.md), [repeated rows](repeated-rows.md), [aggregation](aggregation.md), [restart](restart.md), [load modes](load-modes.md), [loads that change no row](rowless-loads.md), [misreads of whole files](file-patterns.md), [reading declared loads](declared-loads-reader.md), [retraction and erasure](retraction-in-the-owner.md), [certificates and their admission](certificates-at-the-owner.md), [lost loads](lost-loads.md), [opt-outs and spellings](opt-outs-and-spellings.md), [identities of inputs](input-identities.md), [wrong input that equals correct input](undecidable-input.md) |
 | Registry | [Consensus](registry-consensus.md), [membership](registry-membership.md), [recovery](registry-recovery.md), [scale](registry-scale.md), [history](registry-history.md), [epochs](epochs.md), [copies of the log](log-copies.md), [a slow leader](slow-leader.md), [evidence in a recovery](recovery-evidence.md), [following changes](following-the-registry.md) |
 | Operation and tools | [Audits](audit.md), [open gaps of the trust model](open-trust-gaps.md), [deployment](deployment.md), [the steward's key](steward-key.md), [analysts' interfaces](analyst-interfaces.md), [console](console.md), [the proxy and PostgreSQL](proxy-postgresql-semantics.md), [its catalogs](proxy-catalogs.md), [saving with offline owners](saving-with-offline-owners.md), [upgrade](upgrade.md) |
-| Bugs | One file for each, in [`bugs/`](bugs): who found it, its cause, its fix, its test and its cost. [What they cost together](cost-of-fixes.md) |
+| Bugs | One file for each, in [`bugs/`](bugs): who found it, its cause, its fix, its test and its cost. [What they cost together](cost-of-fixes.md), [the tests of earlier bugs](earlier-tests.md) |
 | Whole system | [Fault injection](fault-injection.md), [row proofs under faults](chaos-row-proofs.md), [crate layout](crate-layout.md), [network format 4](format-4.md), [promise check](promise-check.md), [baseline](baseline.md), [old against new](old-against-new.md), [peak load](peak-load.md), [benchmarks of 0.1.0](benchmarks-0.1.0.md), [rounds at peak load](rounds-at-peak.md), [their benchmarks](benchmarks-of-signed-rounds.md) |

@@ -84,7 +84,7 @@ fn counts_no_false_rows_while_leaders_fail_within_rounds() {
 fn fails_no_query_or_load_while_keys_and_nodes_change_and_every_process_restarts() {
     let mut program = Command::new(env!("CARGO_BIN_EXE_vfq"));
     run_faults(
-        program.args("chaos --owners 6 --update-rate 6 --rate 2".split(' ')),
+        program.args("chaos --owners 6 --update-rate 6 --rate 10".split(' ')),
         5,
         &["operator"],
     );

@@ -18,6 +18,7 @@ use vfq_rows::{Column, RowBatch};
 
 use crate::coordinator::WriteHandling;
 use crate::harness::*;
+use crate::loads::{commit_labeled, connect_client, send_batches};
 
 /// The rows that a test has given an owner.
 #[derive(Clone, Default)]
@@ -194,6 +195,36 @@ async fn load_waits_for_the_transition_bucket_and_says_so() {
     tokio::join!(model.load(&owner, generate_batch(5), [500]), end_period).0.unwrap();
     assert_eq!(owner.get_status().wait_reason, None);
     network.assert_live_rows(&model).await;
+}
+
+/// The registry's clock advances by only 100 ms at each sync. So the wait ends after 4 s with the
+/// owner's timer, and after 40 s with only the renewals of its lease.
+#[tokio::test]
+async fn later_loads_do_not_restart_the_wait_for_the_transition_bucket() {
+    let network = Network::start();
+    let (owner, mut model) = start_model(&network, 1_000).await;
+    for row in 0..RETRACTION_BURST_COUNT {
+        model.retract(&owner, [row]).await.unwrap();
+    }
+    let catalog = network.coordinators.read_registry(|registry| registry.state().catalog().clone());
+    let delay_ms = network.get_record().get_retraction_delay_ms(&catalog);
+    network.jump_clock(Duration::from_millis(delay_ms - 1_000));
+    let store_loads = async {
+        let is_waiting =
+            || matches!(owner.get_status().wait_reason, Some(WaitReason::RetractionRate { .. }));
+        wait_until(is_waiting).await;
+        let (mut client, start) = (connect_client(&network).await, tokio::time::Instant::now());
+        for row_count in 1.. {
+            assert!(start.elapsed() < Duration::from_secs(25), "the retraction still waits");
+            send_batches(&mut client, &[generate_batch(row_count)]).await;
+            commit_labeled(&mut client, &row_count.to_string()).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        result = model.retract(&owner, [500]) => drop(result.unwrap()),
+        () = store_loads => {}
+    }
 }
 
 #[tokio::test]
