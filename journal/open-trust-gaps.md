@@ -91,6 +91,52 @@ having both properties needs the zero-knowledge proof that challenges lack.
 The owner then sends the auditor exactly what an honest owner with those limits sends, and that one must pass. So no audit can tell
 them apart unless the log holds each owner's limits, which is a new format and was not built. It would gain little: an owner that
 recognizes the auditor can as well answer it truthfully, so only samples of other analysts' rounds find its lies in either case.
+A sample has both replies, and [reports the difference](bugs/sample-passes-selective-refusal.md).
+
+## An owner that lies in an exception is not suspended
+
+The analyst holds cells and a tag under a key that it shares with the owner, and an entry that only the coordinator has signed. An analyst and a
+coordinator can produce all three against an honest owner, so no node may sign that report. The owner's signature would convince, but
+it reaches the analyst only through the colluding coordinator. Requiring it with every answer means 4,000 signatures and paths for each query,
+which tags replaced to reach the peak load. Excluding the coordinator instead would also exclude an honest one, whenever certifiers have
+missed the content of its entry.
+
+The same holds for a coordinator that withholds the opening of a lie that a row proof has exposed: the analyst has only the tag.
+Asking the owner again gives it the chance to tell the truth.
+
+## A lie at a pin after a key rotation is not suspended
+
+A claim has one record of its owner, from the pinned state, and so names the pinned key. The result is signed by the current key. Accepting the pinned key
+would let whoever obtains a replaced key frame the owner. A fix is possible, and was not built: the claim needs the current enrollment
+too, which changes its encoding in fraud files and needs a second decoder for the logs of format 4. The owner cannot cause the
+gap by itself, since the steward replaces keys. Its lie still fails the query, and it cannot certify that period.
+
+## One dishonest registry node can fork the log
+
+Five nodes that sign while two are down need quorums of three, and two of those can share one node. With f dishonest nodes and c others
+down, a quorum q of n needs q ≤ n − c and 2q − n > f, so n = 5 and c = 2 leave f = 0. `min_signatures = 4` is the other
+choice. A dishonest leader can also refuse writes while it sends heartbeats, which only a Byzantine consensus protocol would end.
+Likewise, three of five certifiers must suffice while two are down, so three dishonest ones suffice too.
+
+## An analyst's key forges that analyst's tags
+
+A tag is symmetric, so whoever can check one can compute one. Only signatures differ in that, at the cost given above for exceptions. Keeping
+`SESSION_FILE.keys` out of the file system would gain nothing, because the key file beside it yields the same keys.
+
+## Exact counts disclose
+
+- **Bounds.** A proof omits a subtree because public bounds exclude the filter. Bounds are the prefixes of rows at fixed ranks, and a rare one can
+  fall there. Without them, every proof reads all rows. Hiding them needs range arguments for each omitted subtree, which is another proof system.
+- **Cohorts.** Each statement of a reconstruction is one that a study legitimately asks, such as a cohort's visits for one code by month. An owner
+  could refuse it only by its result or by earlier statements. [A least size fails](patient-sql.md), and a privacy budget needs noise, while answers must be exact.
+- **Masks.** The analyst verifies each owner's exact cells, so a mask on its own machine hides nothing from it, and a saved answer needs the
+  cells to verify. Coordinators and certifiers check the same cells. `vfq summarize` omits them and the wholly masked rows. Two exact answers
+  around a deletion always subtract to the deleted rows.
+
+## Proofs have no security proof
+
+Models have reviewed [row proofs](row-proof-review.md), [retractions](retraction-proof-review.md) and [certificates](certifiers-review.md). They
+skipped the certificate prover's arithmetic, and examined zero knowledge only for bounds. No test can show or close this gap, and no formal proof was attempted.
 
 ## A liar that is not certified can stay included
 

@@ -7,12 +7,13 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::time::{Instant, sleep};
-use vfq_client::{AuditedRound, QueryError};
+use vfq_client::{AuditedRound, Finding, QueryError};
 use vfq_core::owner_set::OwnerSet;
-use vfq_core::round::RoundId;
+use vfq_core::round::{Refusal, RoundId, ScanResult};
 use vfq_core::row_scan::RowScan;
 use vfq_core::state::OwnerRecord;
 use vfq_row_proof::estimate_proving_cost_us;
+use vfq_verify::VerifiedState;
 use vfq_verify::fraud::{Claim, Contradiction, FraudProof};
 use vfq_verify::results::OpenedResult;
 
@@ -101,6 +102,34 @@ impl Auditor {
                 AuditOutcome::Checked(self.session.record_fraud(round.state(), proof).await);
             return Ok(Some(AuditReport { owner, outcome, downloaded_bytes: size_bytes as u64 }));
         }
+        // An owner that declines must not keep the sample from proving the result of another.
+        let report = self.prove_sample(round.root_state(), scan, &results).await?;
+        let is_routine = report
+            .as_ref()
+            .is_none_or(|report| matches!(report.outcome, AuditOutcome::Checked(Finding::Proved)));
+        // An owner has the same disclosure limits for all analysts.
+        let has_declined = |first: &&OpenedResult| {
+            let refusal = (first.owner(), ScanResult::Refused(Refusal::Declined));
+            matches!(first.result(), ScanResult::Cells(_))
+                && repeated.iter().any(|second| (second.owner(), second.result()) == refusal)
+        };
+        match results.iter().filter(has_declined).choose(&mut rand::rng()) {
+            Some(first) if is_routine => Ok(Some(AuditReport {
+                owner: first.owner(),
+                outcome: AuditOutcome::MissingResults(1),
+                downloaded_bytes: report.map_or(0, |report| report.downloaded_bytes),
+            })),
+            _ => Ok(report),
+        }
+    }
+
+    /// Has a random owner prove its one of `results`, if the throttle allows that.
+    async fn prove_sample(
+        &self,
+        state: &VerifiedState,
+        scan: &RowScan,
+        results: &[OpenedResult],
+    ) -> Result<Option<AuditReport>, QueryError> {
         let claim =
             results.choose(&mut rand::rng()).and_then(|result| Claim::from_result(result, scan));
         let Some(claim) = claim else { return Ok(None) };
@@ -110,7 +139,7 @@ impl Auditor {
         if !self.throttle.try_reserve_sample_proof(cost) {
             return Ok(None);
         }
-        let report = self.audit_claims(round.root_state(), &[claim], 0, cost).await?;
+        let report = self.audit_claims(state, &[claim], 0, cost).await?;
         self.throttle.record_sample_download(report.downloaded_bytes);
         Ok(Some(report))
     }

@@ -20,7 +20,7 @@ use vfq_row_proof::{
     ProvedCells, RootContext, ScanClaim, VerifyError, verify_scan_batch, verify_scans,
 };
 
-pub use self::shared::{ProofVerifier, ReceivedProof, SharedScans, can_share_scan};
+pub use self::shared::{ProofVerifier, ReceivedProof, SharedProof, SharedScans, can_share_scan};
 use crate::MAX_SCAN_GROUPS;
 use crate::{VerifiedState, build_root_context};
 
@@ -52,6 +52,8 @@ pub struct VerifiedRowProof {
     root: Arc<Signed<OwnerRoot>>,
     root_digest: Hash,
     history: RowHistory,
+    /// The shared proof that `input` is a part of, until [`Self::omit_other_scans`].
+    shared_proof: Option<Arc<SharedProof>>,
 }
 
 /// What must stay the same for a later root to hold every row of an earlier one.
@@ -255,7 +257,7 @@ fn decode_input(
         build_root_context(state.network(), &root.body).ok_or(RowProofError::NoCommitment)?;
     let root_digest = state.get_root_digest(owner).expect("the owner has a root");
     let cells = decode_cells(&input, state.catalog().attributes(), context.row_count)?;
-    Ok((VerifiedRowProof { input, context, root, root_digest, history }, cells))
+    Ok((VerifiedRowProof { input, context, root, root_digest, history, shared_proof: None }, cells))
 }
 
 fn decode_cells(

@@ -13,7 +13,7 @@ use vfq_protocol::row_proofs::Priority;
 use vfq_protocol::{Request, Response};
 use vfq_verify::VerifiedState;
 use vfq_verify::answer::MissingProofs;
-use vfq_verify::fraud::{Claim, Contradiction, FraudProof, VerifiedClaim};
+use vfq_verify::fraud::{Claim, FraudProof, VerifiedClaim};
 use vfq_verify::row_proof::VerifiedRowProof;
 
 pub(crate) use self::openings::OpeningsQuery;
@@ -165,6 +165,5 @@ fn find_fraud(
         let cells = proved.iter().find(|(scan, _)| *scan == claim.scan());
         cells.is_some_and(|(_, cells)| verified.cells() != cells)
     })?;
-    let contradiction = Contradiction::RowProof(input.scans.to_vec(), input.proof.clone());
-    Some(FraudProof { claim: claim.clone(), contradiction })
+    Some(FraudProof { claim: claim.clone(), contradiction: proof.to_contradiction() })
 }

@@ -6,14 +6,12 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 use tokio_util::task::TaskTracker;
-use vfq_protocol::row_proofs::Priority;
-use vfq_verify::answer::{CommittedAnswer, MissingProofs};
+use vfq_verify::answer::CommittedAnswer;
 use vfq_verify::fraud::{Claim, LoggedCells};
 use vfq_verify::row_proof::VerifiedRowProof;
 
 use super::find_fraud;
 use super::unreported_fraud::log_finding;
-use crate::row_proofs::ProofFetch;
 use crate::{ExclusionReason, Session};
 
 /// The longest time for which a query that has failed waits for its reports to be logged.
@@ -52,21 +50,7 @@ impl<'a> QueryReports<'a> {
             self.fraud_reports.spawn(async move {
                 let claims = claims.await;
                 let claims = session.select_valid_claims(&state, &claims);
-                let Some(mut fraud) = find_fraud(&state, &claims, &proof) else { return };
-                if proof.is_shared() {
-                    // A report is public, so it needs a proof without the other queries' scans.
-                    let scans = [fraud.claim.scan().clone()].into();
-                    let missing = [MissingProofs { scans, owners: vec![owner] }];
-                    let mut fetch = ProofFetch::new(&session, &state, &missing, Priority::Save);
-                    let stats = &mut Default::default();
-                    let fetched = timeout(RECEIPT_TIMEOUT, fetch.run(stats, drop, |_| ())).await;
-                    let proof = fetched.unwrap_or_default().proofs.pop();
-                    let Some(own) = proof.and_then(|proof| find_fraud(&state, &claims, &proof))
-                    else {
-                        return tracing::warn!(%owner, "no separate row proof arrived for a fraud report");
-                    };
-                    fraud = own;
-                }
+                let Some(fraud) = find_fraud(&state, &claims, &proof) else { return };
                 log_finding(owner, session.record_fraud(&session.state(), fraud).await);
             });
         }

@@ -13,7 +13,9 @@ use vfq_verify::fraud::FraudProof;
 use super::Finding;
 use crate::{QueryError, Session};
 
-const FORMAT: FileFormat = FileFormat { magic: b"vfq-unreported-fraud", version: 2 };
+const FORMAT: FileFormat = FileFormat { magic: b"vfq-unreported-fraud", version: 3 };
+/// It has no shared proof, and is otherwise like [`FORMAT`].
+const PREVIOUS_FORMAT: FileFormat = FileFormat { version: 2, ..FORMAT };
 const LEGACY_FORMAT: FileFormat = FileFormat { version: 1, ..FORMAT };
 const EXTENSION: &str = "proof";
 
@@ -107,7 +109,7 @@ pub(super) fn log_finding(owner: OwnerId, finding: Finding) {
 
 fn read_proof(path: &Path) -> Result<FraudProof, FileError> {
     let Ok(legacy) = LEGACY_FORMAT.read::<version2::FraudProof>(path) else {
-        return FORMAT.read(path);
+        return PREVIOUS_FORMAT.read(path).or_else(|_| FORMAT.read(path));
     };
     legacy.to_current().ok_or_else(|| FileError::invalid(path, "the proof opens a removed view"))
 }

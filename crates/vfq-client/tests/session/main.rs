@@ -7,6 +7,7 @@ mod certification;
 mod coverage;
 mod exclusion_limits;
 mod history;
+mod known_issues;
 mod machine;
 mod mock_round;
 mod network;

@@ -17,8 +17,7 @@ use vfq_client::{
 use vfq_core::base_schema::{
     AGE, DAYS_SUPPLY, DIAGNOSIS_CODE, SERVICE_DATE, SEX, build_base_schema,
 };
-use vfq_core::entry::FraudReport;
-use vfq_core::entry::{Limits, Role};
+use vfq_core::entry::{FraudReport, Limits, Role};
 use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::keys::{Signable, Signed};
 use vfq_core::predicate::Predicate;
@@ -45,7 +44,8 @@ use vfq_row_proof::{
     encode_segment,
 };
 use vfq_rows::{Column, RowBatch};
-use vfq_verify::row_proof::SharedScans;
+use vfq_verify::fraud::Claim;
+use vfq_verify::row_proof::{RowProof, SharedProof, SharedScans};
 use vfq_verify::{Trust, build_root_context};
 
 use crate::mock_round::{MockRound, build_content};
@@ -103,6 +103,8 @@ pub struct MockOwner {
     pub row_proof_outcome: Option<RowProofOutcome>,
     /// If set, a query's proof also counts [`OTHER_CODE`], and this changes what it claims to be of.
     pub alter_shared_scans: Option<fn(&mut SharedScans)>,
+    /// Whether it gives only the proofs that can be shared.
+    pub withholds_separate_proofs: bool,
     /// The rows from which a dishonest owner computes its results.
     pub false_rows: Option<RowBatch>,
     rows: RowBatch,
@@ -231,6 +233,30 @@ impl Backend {
     }
 
     /// Gives `owner` at least as many `rows` as it has, and publishes its root.
+    /// Returns the owner's true proof of a count of [`OTHER_CODE`], and then of the scan of `claim`.
+    pub fn build_shared_proof(&self, claim: &Claim) -> SharedProof {
+        let root = &claim.root.signed.body;
+        let (context, segment) = &self.owners[root.owner.index()].segments[&root.version];
+        let filter = Predicate::In(DIAGNOSIS_CODE, ValueSet::single(OTHER_CODE.into()));
+        let scans = vec![RowScan { filter, ..claim.scan().clone() }, claim.scan().clone()];
+        let (roots, schema) = (vec![*context; 2], build_base_schema());
+        let layout = &Layout { segments: vec![segment.summary.clone()] };
+        let proved = Lists::from(CommittedRows { layout, sources: &[segment as _] })
+            .prove_shared_scans(
+                context,
+                &schema,
+                (&scans, &roots),
+                Objective::Size,
+                (|| false, |_: &_| ()),
+                drop,
+            )
+            .unwrap();
+        SharedProof {
+            proof: RowProof::new(&scans, &schema, proved),
+            scans: SharedScans { scans, roots },
+        }
+    }
+
     pub fn replace_rows(&mut self, owner: u32, rows: RowBatch) {
         self.owners[owner as usize].rows = rows;
         self.publish_root(owner);
@@ -361,6 +387,9 @@ impl Backend {
             return outcome.clone();
         } else if behavior == Behavior::ClaimsOffline || mock.is_offline {
             return RowProofOutcome::Missing(MissingReason::Offline);
+        }
+        if mock.withholds_separate_proofs && request.priority != Priority::DefaultRule {
+            return RowProofOutcome::Missing(MissingReason::Stalled);
         }
         let ((context, segment), schema) = (&mock.segments[&version], build_base_schema());
         let (mut scans, _) = decode_scans(&request.scans).unwrap();

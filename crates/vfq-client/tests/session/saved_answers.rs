@@ -126,6 +126,20 @@ async fn holder_cannot_remove_an_owner() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: an analyst can remove an owner from a saved answer")]
+async fn known_issue_file_from_which_another_analyst_removed_an_owner_is_rejected() {
+    let network = MockNetwork::start();
+    let (_, path, trust) = save_answer(&network).await;
+    let mut saved = ANSWER_FORMAT.read::<Signed<SavedAnswer>>(&path).unwrap().body;
+    remove_first_owner(&mut saved);
+    let content = sign_file(saved, &derive_key("analyst", 1), &trust);
+    assert!(
+        verify_answer_file(content.into(), &trust).is_err(),
+        "known issue: an analyst can remove an owner from a saved answer"
+    );
+}
+
+#[tokio::test]
 async fn file_from_which_another_analyst_removed_an_owner_names_both() {
     let network = MockNetwork::start();
     let (_, path, trust) = save_answer(&network).await;

@@ -84,6 +84,19 @@ fn bounds_do_not_relate_the_diagnosis_of_one_row_to_its_drug() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a proof about ages shows the prefix of one row's code")]
+fn known_issue_bounds_hide_the_prefix_of_a_rare_code() {
+    let list_bounds = |last| {
+        let codes = std::iter::repeat_n("E11", MIN_SORTED_ROW_COUNT as usize).chain([last]);
+        list_bounds_changes(&build_rows(DIAGNOSIS_CODE, codes))
+    };
+    assert!(
+        list_bounds("Z21") == list_bounds("F20"),
+        "known issue: a proof about ages shows the prefix of one row's code"
+    );
+}
+
+#[test]
 fn bounds_show_a_period_only_if_it_has_many_rows() {
     let list_bounds = |last_date, row_count| {
         let dates = std::iter::repeat_n(last_date, row_count).chain([0; 20_000]);

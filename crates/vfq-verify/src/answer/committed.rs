@@ -161,7 +161,7 @@ impl CommittedAnswer {
                 statement.plan.uses_record_counts(scan_indexes[position])
             });
             if is_current {
-                statement.row_proofs.insert(owner, proof.clone());
+                statement.row_proofs.insert(owner, proof.omit_other_scans());
                 if appended.is_none() {
                     self.exclude_owner(owner, ExclusionReason::CrossCheckFailed);
                 }

@@ -17,7 +17,7 @@ pub use self::claim::{Claim, LoggedCells, VerifiedClaim};
 pub use self::logged_root::LoggedRoot;
 pub use self::reply_size::bound_reply_bytes;
 use crate::results::RoundError;
-use crate::row_proof::{RowProof, RowProofError};
+use crate::row_proof::{RowProof, RowProofError, SharedProof};
 use crate::{SyncError, Trust};
 
 /// A claim, and other cells that its owner has given for the same root and scan.
@@ -36,6 +36,8 @@ pub enum Contradiction {
     RowProof(Vec<RowScan>, RowProof),
     /// A second claim.
     Claim(Box<Claim>),
+    /// A proof of several queries' scans, which include that of the claim.
+    SharedProof(SharedProof),
 }
 
 /// The contradiction that a valid [`FraudProof`] shows.
@@ -76,6 +78,9 @@ impl FraudProof {
                 let index = scans.iter().position(|other| other == scan);
                 let index = index.ok_or(EvidenceError::UnrelatedCells)?;
                 proof.verify(claim.context, scans, catalog.attributes())?.swap_remove(index)
+            }
+            Contradiction::SharedProof(proof) => {
+                proof.verify(claim.context, scan, catalog.attributes())?
             }
             Contradiction::Claim(other) => {
                 if (&other.root.signed.body, other.scan()) != (&self.claim.root.signed.body, scan)

@@ -1,7 +1,7 @@
 //! Row proofs that answer several requests of one analyst, and so also prove other queries' scans.
 //!
-//! A query keeps only its own scans and cells of such a proof, and not the argument. So no saved
-//! answer or fraud report can reveal another statement. `journal/shared-proofs.md` has the gain.
+//! An answer keeps only its own scans and cells of such a proof, and not the argument. So no saved
+//! answer can reveal another statement. `journal/shared-proofs.md` has the gain.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
@@ -17,9 +17,11 @@ use vfq_core::row_scan::{CellCodec, Cells, RowScan};
 use vfq_core::schema::Attribute;
 use vfq_row_proof::{
     Equation, RootContext, ScanClaim, VerifyError, map_slices, read_proof, verify_equations,
+    verify_scans,
 };
 
 use super::{RowProof, RowProofError, RowProofInput, VerifiedRowProof, decode_input};
+use crate::fraud::Contradiction;
 use crate::{VerifiedState, build_root_context};
 
 /// The limits on a shared proof. They bound what an owner can add to the work of a query.
@@ -37,6 +39,15 @@ pub struct SharedScans {
     pub scans: Vec<RowScan>,
     /// The root of each scan. The segments of the latest start with those of each other.
     pub roots: Vec<RootContext>,
+}
+
+/// A whole shared proof, as evidence against its owner.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SharedProof {
+    /// What it is of.
+    pub scans: SharedScans,
+    /// The cells of each scan, and the argument.
+    pub proof: RowProof,
 }
 
 /// An owner's untrusted reply to a request for a row proof. Clones share their preparation.
@@ -132,6 +143,24 @@ impl SharedScans {
     }
 }
 
+impl SharedProof {
+    /// Verifies the proof by itself, and returns the cells of `scan` at `root`. As in a query, the
+    /// roots of the other scans need not be logged.
+    pub fn verify(
+        &self,
+        root: RootContext,
+        scan: &RowScan,
+        schema: &[Attribute],
+    ) -> Result<Cells, RowProofError> {
+        let index = self.scans.find_scan(scan, &root).ok_or(RowProofError::InvalidSharing)?;
+        let Claim { context, ref scans, ref scan_roots, mut cells } =
+            self.scans.clone().build_claim(&self.proof).ok_or(RowProofError::InvalidSharing)?;
+        let proof = &self.proof.argument;
+        verify_scans(schema, &ScanClaim { context, scans, scan_roots, cells: &cells, proof })?;
+        Ok(cells.swap_remove(index))
+    }
+}
+
 impl ProofVerifier {
     /// Like [`super::verify_row_proofs`], against the received roots. It blocks while another call
     /// verifies one of the shared proofs.
@@ -152,7 +181,9 @@ impl ProofVerifier {
             }
             let (shared, input) =
                 received.select_requested_cells(state).ok_or(RowProofError::InvalidSharing)?;
-            let (verified, _) = decode_input(state, input, received.root.clone())?;
+            let (mut verified, _) = decode_input(state, input, received.root.clone())?;
+            verified.shared_proof =
+                Some(SharedProof { scans: shared.clone(), proof: proof.clone() }.into());
             let digest = hash_value("vfq/shared-row-proof/v1", &(&received.shared_scans, proof));
             let (verdict, writer) = self.get_verdict(digest);
             if let Some(writer) = writer {
@@ -265,5 +296,18 @@ impl VerifiedRowProof {
     /// Returns whether the cells are from a shared proof. They then convince nobody else.
     pub fn is_shared(&self) -> bool {
         self.input.proof.argument.is_empty()
+    }
+
+    /// Returns the proof in the form in which it contradicts a claim.
+    pub fn to_contradiction(&self) -> Contradiction {
+        match &self.shared_proof {
+            Some(shared) => Contradiction::SharedProof(SharedProof::clone(shared)),
+            None => Contradiction::RowProof(self.input.scans.to_vec(), self.input.proof.clone()),
+        }
+    }
+
+    /// Returns a copy that holds nothing of other queries.
+    pub(crate) fn omit_other_scans(&self) -> Self {
+        Self { shared_proof: None, ..self.clone() }
     }
 }

@@ -64,7 +64,7 @@ async fn audit_suspends_a_dishonest_owner_and_writes_checkable_evidence() {
     );
     run_command(&network, "verify --trust trust.toml answer", 0).await;
     assert!(run_command(&network, QUERY, 3).await.contains("\"suspended\""));
-    // The monitor verifies the logged fraud proof again.
+    // The monitor verifies the signatures of the report.
     run_command(
         &network,
         &format!("monitor --trust trust.toml --answer answer {}", network.log_url),

@@ -11,7 +11,7 @@ use vfq_verify::fraud::{Contradiction, FraudProof};
 
 use crate::commands::run_command;
 use crate::network::{GROUPED_SQL, Network, OWNER, query_unproved, wait_for};
-use crate::owners::{AlteredResults, EmptyResults, Forger};
+use crate::owners::{AlteredResults, EmptyResults, Forger, HiddenGroups};
 
 /// Audits `OWNER` until a sample holds its lie.
 pub async fn audit_until_suspended(network: &Network) {
@@ -85,6 +85,25 @@ async fn audit_of_a_round_finds_a_false_result_for_another_analyst() {
     };
     let outcome = wait_for(audit).await;
     assert_eq!(network.get_record().await.get_status(), OwnerStatus::Suspended, "{outcome:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sample_passes_no_owner_that_declines_only_the_auditors_scan() {
+    let mut network = Network::start(1).await;
+    network.corrupt_owner(HiddenGroups::default()).await;
+    let (auditor, analyst) =
+        (network.create_auditor(), network.connect_analyst(1, Default::default()).await);
+    let audit = async {
+        loop {
+            let (report, _) =
+                tokio::join!(auditor.audit_next_round(), query_unproved(&analyst, GROUPED_SQL));
+            if let Some(AuditReport { outcome, .. }) = report.unwrap() {
+                return outcome;
+            }
+        }
+    };
+    let outcome = wait_for(audit).await;
+    assert!(matches!(outcome, AuditOutcome::MissingResults(1)), "{outcome:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

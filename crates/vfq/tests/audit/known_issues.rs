@@ -1,20 +1,21 @@
 //! Expected failures: what a dishonest party can still do, and what the log still discloses.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::Arc;
 
 use vfq_audit::AuditOutcome;
 use vfq_client::{Finding, QueryOptions};
 use vfq_core::base_schema::SEX;
-use vfq_core::ids::MemberId;
-use vfq_core::row_scan::RowScan;
-use vfq_owner::Interceptor;
-use vfq_protocol::proofs::MissingReason;
-use vfq_protocol::rounds::LaneRequest;
+use vfq_core::entry::{Action, OwnerEnrollment, Write};
+use vfq_core::keys::{SecretKey, Signed};
+use vfq_core::state::OwnerStatus;
+use vfq_files::write_secret_key;
+use vfq_replica::testing::derive_key;
 
+use crate::commands::run_command;
 use crate::network::{
-    GROUPED_SQL, Network, OWNER, ROW_COUNT, UNPROVED_OWNER_COUNT, query_unproved,
+    CODE_SQL, GROUPED_SQL, Network, OWNER, ROW_COUNT, UNPROVED_OWNER_COUNT, query_unproved,
 };
-use crate::owners::Forger;
+use crate::owners::{Forger, HiddenGroups};
 
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "known issue: a default answer counts an under-report")]
@@ -32,28 +33,50 @@ async fn known_issue_default_answer_rejects_an_under_report() {
     );
 }
 
-/// Declines groups only in the auditor's lanes, as `max_dimensions = 0` would in all.
-#[derive(Default)]
-struct HiddenGroups {
-    is_auditor_lane: AtomicBool,
+/// Returns the status of an owner that has lied at a pin, after which it was enrolled with `key`.
+async fn get_status_after_lie_at_pin(key: SecretKey) -> OwnerStatus {
+    let (mut network, steward) = (Network::start(1).await, derive_key("steward", 0));
+    let action = Action::CreatePin { name: "study".into(), lifetime_ms: 3_600_000 };
+    let pin = Write::sign_request(action, network.session.state().catalog(), &steward);
+    network.session.submit(pin).await.unwrap();
+    let key_file = network.directory.path().join("new.key");
+    write_secret_key(&key_file, &key).unwrap();
+    let enrollment = network.get_record().await.enrollment.body;
+    let rotation = OwnerEnrollment { sequence: 1, public_key: key.public_key(), ..enrollment };
+    let rotation = Signed::sign(rotation, network.genesis.network(), &steward);
+    network.session.submit(Write::EnrollOwner(rotation)).await.unwrap();
+    network
+        .restart_owner(|config, options| {
+            config.row_secret_file = Some(std::mem::replace(&mut config.key_file, key_file));
+            options.interceptor = Some(Arc::new(Forger::recode_rows(1)));
+        })
+        .await;
+    network.wait_until_serving().await;
+    let options = QueryOptions { pin: Some("study".into()), ..Default::default() };
+    assert!(network.session.query(CODE_SQL, &options).await.is_err());
+    network.get_record().await.get_status()
 }
 
-impl Interceptor for HiddenGroups {
-    fn answer_lane(
-        &self,
-        answer_honestly: &dyn Fn(&LaneRequest<'_>, &mut Vec<u8>) -> Result<(), MissingReason>,
-        request: &LaneRequest<'_>,
-        reply: &mut Vec<u8>,
-    ) -> Result<(), MissingReason> {
-        let is_auditor_lane =
-            request.task.scans[0].askers.iter().any(|asker| asker.0 == MemberId(0));
-        self.is_auditor_lane.store(is_auditor_lane, Ordering::SeqCst);
-        answer_honestly(request, reply)
-    }
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a lie at a pin under a new key is not reported")]
+async fn known_issue_liar_at_a_pin_is_suspended_after_a_key_rotation() {
+    assert_eq!(get_status_after_lie_at_pin(derive_key("owner", 0)).await, OwnerStatus::Suspended);
+    assert!(
+        get_status_after_lie_at_pin(derive_key("new", 0)).await == OwnerStatus::Suspended,
+        "known issue: a lie at a pin under a new key is not reported"
+    );
+}
 
-    fn declines_scan(&self, scan: &RowScan) -> bool {
-        self.is_auditor_lane.load(Ordering::SeqCst) && !scan.groups.is_empty()
-    }
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a masked table shows the key of a small group")]
+async fn known_issue_mask_hides_the_key_of_a_small_group() {
+    let network = Network::start(1).await;
+    let query = "query --config analyst.toml --format csv --min-cell-count 10000 \
+                 -- SELECT sex, COUNT(*) FROM records GROUP BY sex";
+    assert!(
+        !run_command(&network, query, 0).await.lines().any(|line| line.starts_with("F,")),
+        "known issue: a masked table shows the key of a small group"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -11,6 +11,8 @@ use vfq_core::row_scan::RowScan;
 use vfq_core::schema::Attribute;
 use vfq_core::value::Value;
 use vfq_owner::Interceptor;
+use vfq_protocol::proofs::MissingReason;
+use vfq_protocol::rounds::LaneRequest;
 use vfq_rows::{Column, RowBatch};
 
 /// Misreports one attribute of its first rows.
@@ -37,6 +39,30 @@ pub struct AlteredResults(pub fn(&RowScan, &mut Vec<u8>));
 
 /// Declines the selected scans of rounds, whatever its disclosure limits allow.
 pub struct DeclinedScans(pub fn(&RowScan) -> bool);
+
+/// Declines groups only in the auditor's lanes, as `max_dimensions = 0` would in all.
+#[derive(Default)]
+pub struct HiddenGroups {
+    is_auditor_lane: AtomicBool,
+}
+
+impl Interceptor for HiddenGroups {
+    fn answer_lane(
+        &self,
+        answer_honestly: &dyn Fn(&LaneRequest<'_>, &mut Vec<u8>) -> Result<(), MissingReason>,
+        request: &LaneRequest<'_>,
+        reply: &mut Vec<u8>,
+    ) -> Result<(), MissingReason> {
+        let is_auditor_lane =
+            request.task.scans[0].askers.iter().any(|asker| asker.0 == MemberId(0));
+        self.is_auditor_lane.store(is_auditor_lane, Ordering::SeqCst);
+        answer_honestly(request, reply)
+    }
+
+    fn declines_scan(&self, scan: &RowScan) -> bool {
+        self.is_auditor_lane.load(Ordering::SeqCst) && !scan.groups.is_empty()
+    }
+}
 
 impl Forger {
     pub fn new(row_count: u64, attribute: AttributeId, alter_value: fn(Value) -> Value) -> Self {

@@ -60,6 +60,21 @@ async fn check_tells_a_withheld_proof_from_an_offline_owner() {
     }
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue: a liar without an opening is not suspended")]
+async fn known_issue_liar_is_suspended_without_an_opening() {
+    let network = start_with_false_value(DIAGNOSIS_CODE, "A00.0".into(), 40);
+    let session = network.connect().await;
+    network.lock().before_next_row_proof =
+        Some(Box::new(|backend| backend.behaviors = [Behavior::Overloaded; 2]));
+    let answer = session.query(COUNT_CHOLERA, &require_share(SHARE)).await.unwrap();
+    assert_eq!(list_exclusions(&answer), ["7 cross_check_failed"]);
+    network.lock().behaviors = [Behavior::Honest; 2];
+    session.query(COUNT_ALL, &require_coverage(0.9)).await.unwrap();
+    session.wait_for_stored_reports().await;
+    assert!(is_suspended(&network, 7), "known issue: a liar without an opening is not suspended");
+}
+
 /// The coordinators in `indexes` refuse every request after that for the row proof.
 #[tokio::test]
 async fn liar_is_excluded_without_an_opening_and_suspended_with_that_of_either_coordinator() {

@@ -1,6 +1,7 @@
 //! Row proofs that also answer other requests of the analyst.
 
-use vfq_verify::row_proof::SharedScans;
+use vfq_verify::fraud::{Contradiction, EvidenceError, FraudProof};
+use vfq_verify::row_proof::{SharedProof, SharedScans};
 
 use super::*;
 
@@ -44,9 +45,36 @@ async fn shared_proof_of_other_scans_or_roots_excludes_its_owner() {
 }
 
 #[tokio::test]
-async fn contradiction_in_a_shared_proof_is_reported_with_a_separate_proof() {
+async fn contradiction_in_a_shared_proof_suspends_an_owner_that_gives_no_other() {
     let network = start_with_false_value(DIAGNOSIS_CODE, "A00.0".into(), 40);
     network.lock().owners[7].alter_shared_scans = Some(|_| ());
+    network.lock().owners[7].withholds_separate_proofs = true;
     assert!(is_false_value_rejected(&network, COUNT_CHOLERA).await);
     assert!(is_suspended(&network, 7));
+}
+
+#[tokio::test]
+async fn altered_shared_proof_is_no_evidence_against_an_honest_owner() {
+    let (network, owner) = (MockNetwork::start(), OwnerId(1));
+    let session = network.connect().await;
+    let answer = session.query(COUNT_DIABETES, &require_share(PROVE_NONE)).await.unwrap();
+    let claim =
+        session.fetch_claims(&answer.to_committed().list_logged_cells(owner)).await.remove(0);
+    let shared = network.lock().build_shared_proof(&claim);
+    let alterations: [fn(&mut SharedProof); _] = [
+        |_| (),
+        |shared| shared.scans.scans.reverse(),
+        |shared| shared.proof.cells.reverse(),
+        |shared| shared.scans.roots.truncate(1),
+        |shared| shared.scans.roots[0].version += 1,
+        |shared| shared.scans.roots[1].version += 1,
+    ];
+    for (index, alter) in alterations.into_iter().enumerate() {
+        let mut shared = shared.clone();
+        alter(&mut shared);
+        let proof =
+            FraudProof { claim: claim.clone(), contradiction: Contradiction::SharedProof(shared) };
+        let error = proof.verify(session.trust(), session.state().catalog()).unwrap_err();
+        assert_eq!(error == EvidenceError::NoContradiction, index == 0, "{index}: {error}");
+    }
 }

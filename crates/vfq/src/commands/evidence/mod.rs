@@ -23,7 +23,10 @@ use vfq_verify::{ForkEvidence, Trust, VerifiedOwnerState, VerifiedState};
 use crate::exit::{CommandResult, Failure, FailureKind};
 
 /// Holds a fraud proof, and a state update with the catalog that defines its attributes.
-const FRAUD_EVIDENCE_FORMAT: FileFormat = FileFormat { magic: b"vfq-fraud\n", version: 3 };
+const FRAUD_EVIDENCE_FORMAT: FileFormat = FileFormat { magic: b"vfq-fraud\n", version: 4 };
+/// It has no shared proof, and is otherwise like [`FRAUD_EVIDENCE_FORMAT`].
+const PREVIOUS_FRAUD_EVIDENCE_FORMAT: FileFormat =
+    FileFormat { version: 3, ..FRAUD_EVIDENCE_FORMAT };
 
 #[derive(clap::Args)]
 pub struct EvidenceCommand {
@@ -87,7 +90,7 @@ pub fn describe_fraud(
         scan: proof.claim.scan(),
         version: proof.claim.root.signed.body.version,
         source: format!("round {}", proof.claim.result.root.body.lane.round),
-        has_row_proof: matches!(proof.contradiction, Contradiction::RowProof(..)),
+        has_row_proof: !matches!(proof.contradiction, Contradiction::Claim(_)),
     };
     Ok(finding.describe(catalog, proof.verify(trust, catalog)?.cells()))
 }
@@ -174,8 +177,10 @@ fn verify_fraud(trust: &Trust, bytes: &[u8]) -> anyhow::Result<String> {
     if let Some(result) = legacy::verify_fraud(trust, bytes) {
         return result;
     }
-    let (proof, update): (FraudProof, StateUpdate) =
-        FRAUD_EVIDENCE_FORMAT.decode(bytes).map_err(|reason| anyhow!(reason))?;
+    let (proof, update): (FraudProof, StateUpdate) = PREVIOUS_FRAUD_EVIDENCE_FORMAT
+        .decode(bytes)
+        .or_else(|_| FRAUD_EVIDENCE_FORMAT.decode(bytes))
+        .map_err(|reason| anyhow!(reason))?;
     let owner = proof.claim.owner();
     let state = VerifiedOwnerState::advance(trust, owner, None, &update)?;
     let contradiction = describe_fraud(trust, state.catalog(), &proof)?;

@@ -114,6 +114,25 @@ fn check_cohort_permission(clinic: &Clinic) {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a cohort of one shows the months of a code")]
+fn known_issue_cohort_hides_the_months_of_one_code() {
+    let clinic = Clinic::start();
+    clinic.run_command("announce patient_id").assert_success();
+    let rows = "patient_id,diagnosis_code,service_date\nQX-1,Q87.4,2025-01-09\n\
+        QX-1,F20.0,2025-03-12\nQX-2,F20.0,2025-07-30\n";
+    clinic.assert_load("", rows, "loaded 3 rows");
+    clinic.0.allow_cohorts("clinic");
+    let sql = "SELECT DATE_TRUNC('month', service_date), COUNT(*) FROM records
+        WHERE owner_id = 1 AND diagnosis_code LIKE 'F20%'
+        AND patient_id IN (SELECT patient_id FROM records WHERE diagnosis_code LIKE 'Q87%')
+        GROUP BY 1";
+    assert!(
+        !clinic.0.run_query(&[], sql).stdout.contains("2025-03"),
+        "known issue: a cohort of one shows the months of a code"
+    );
+}
+
+#[test]
 fn opt_out_holds_in_any_spelling_until_it_is_lifted() {
     let clinic = Clinic::start();
     clinic.run_command("announce patient_id").assert_success();
