@@ -12,7 +12,7 @@ from blake3 import blake3
 
 SEAL, ENROLL_OWNER, ENROLL_MEMBER, KEY_SET = b"\1", b"\2\0", b"\2\1", b"\2\2"
 UPDATE_ROOT, ANNOUNCE, REQUEST = b"\2\3", b"\2\4", b"\2\6"
-ACTIONS = {7: "reset", 10: "fraud", 12: "fraud", 18: "create_pin", 19: "remove_pin"}
+ACTIONS = {7: "reset", 10: "fraud", 12: "fraud", 18: "create_pin", 19: "remove_pin", 22: "fraud"}
 
 
 class PostcardReader(io.BytesIO):

@@ -110,6 +110,7 @@ fn build_client_messages() -> Vec<Vec<u8>> {
         relay_operation(OwnerOperation::GetReplies(3, vec![Hash::ZERO])),
         relay_operation(OwnerOperation::Upload { period: 3, listing: Hash::ZERO, part }),
         Request::Submit(Write::ReportOverdue(Signed::sign(report, network, &key).into()).into()),
+        Request::VerifyFraud(FIXTURE.registry.build_subject(OWNER).into(), vec![7; 8].into()),
         Request::GetAttestations(AttestationRequest {
             rounds: vec![LANE.round],
             known_sizes: vec![9],
