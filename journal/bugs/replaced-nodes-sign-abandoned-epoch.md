@@ -8,7 +8,7 @@
 - **Fix:** The rule uses keys instead of numbers. The trust file lists replaced node keys, which count only for a set with an end index, in both
   verifiers and in the steward's choice of a history. A node ignores a peer's set with a key that its log has replaced. Separately,
   `recover` stores its epoch and its key set before it sends them. That is a file of its own, because `network.vfq` is the evidence of losses.
-- **Tests:** `both_count_replaced_nodes_only_for_a_key_set_with_an_end_index`, `trust_file_rejects_the_replaced_nodes_of_an_abandoned_epoch`
+- **Tests:** `both_count_replaced_nodes_only_for_a_key_set_with_an_end_index`, `trust_file_and_new_nodes_reject_the_replaced_nodes_of_an_abandoned_epoch`
 - **Cost:** A key in the trust file, a field in `network.vfq` 2, and two file writes in `recover`. If a restored steward continues with keys that
   a lost history replaced, the parties of that history must `join`, and its nodes must delete their data. A restored steward cannot
   list keys that only the lost history had. Replaced keys still count up to their set's end index, so that saved answers verify.

@@ -14,7 +14,7 @@ use vfq_core::format_version::FormatVersion;
 use vfq_core::keys::PublicKey;
 
 use crate::deployment::{COORDINATORS, Deployment, NODES, STEWARD};
-use crate::disaster::{SQL, cut_power, erase_nodes, extend_log};
+use crate::disaster::{SQL, cut_power, erase_nodes, extend_log, wait_until_recovery_is_required};
 
 /// Logs a line before and after each file write, and before each request about the copies. Every
 /// other request is between two of those.
@@ -278,7 +278,7 @@ fn recovery_keeps_the_offline_replacement_of_a_steward_from_a_backup() {
 }
 
 #[test]
-fn trust_file_rejects_the_replaced_nodes_of_an_abandoned_epoch() {
+fn trust_file_and_new_nodes_reject_the_replaced_nodes_of_an_abandoned_epoch() {
     let mut scenario = Scenario::start();
     scenario.run_steward("set-retraction-quota 0 500");
     // The next epoch has the number 1 and the sequence 2.
@@ -286,14 +286,20 @@ fn trust_file_rejects_the_replaced_nodes_of_an_abandoned_epoch() {
     scenario.deployment.query_rows("--save abandoned.vfq", SQL);
     let verify = "verify --trust steward/trust.toml abandoned.vfq";
     scenario.deployment.run_command(verify).assert_success();
-    scenario.replace_nodes_offline(&NODES);
+    scenario.replace_nodes_offline(&NODES[1..]);
     for name in COORDINATORS {
         let copy_directory = scenario.deployment.get_path(&format!("{name}/secret.log-copy"));
         fs::remove_dir_all(copy_directory).unwrap();
     }
-    scenario.start_nodes_and_coordinators();
+    NODES[1..].iter().chain(&COORDINATORS).for_each(|name| scenario.deployment.start_server(name));
     assert!(scenario.run_steward("recover --accept-loss").contains("Started epoch 1 "));
     scenario.deployment.run_command(verify).assert_failure(4, "replaced_registry_keys");
+
+    // r0 sends its peers the abandoned key set.
+    scenario.join_network("r0");
+    scenario.deployment.start_server("r0");
+    wait_until_recovery_is_required(&scenario.deployment, "r0");
+    scenario.run_steward("revoke alice");
 }
 
 #[test]
