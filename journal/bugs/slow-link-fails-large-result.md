@@ -25,3 +25,12 @@ unless it is half as fast again. On real processes, the tester's call now takes 
 `upload_is_predicted_after_2_s_for_its_own_lane_only`, `second_upload_pauses_on_a_shared_uplink_until_the_first_slows_down`, and on request `result_whose_upload_takes_over_8_s_arrives`.
 
 **Cost:** An upload that is too slow is requested again after 2 s instead of 7 s, and later lanes then wait on both links. A coordinator that falsely reports a timely upload costs a second round.
+
+## With a third coordinator
+
+Two model testers paused the primary during an upload of 6 s. With three coordinators, that query and the next ones failed, each after four uploads. The client asked both others at once, and the
+late request suspended all deferrals for a minute, so every later round was uploaded twice and was late too.
+
+The client now asks a deferred third coordinator only if the second is silent. A suspension concerns only the link whose upload was late, and an upload is paced behind all earlier ones, not only the first.
+The three queries then take 17, 7 and 7 s, as with two coordinators. Pacing alone did not help, because it does not cancel the second copy.
+The tests are `suspension_affects_only_the_link_whose_upload_was_late` and those of `upload_pacer.rs`.

@@ -4,17 +4,15 @@
 //! once. It asks again only if a client does not get the result from the first.
 
 use std::hash::{BuildHasher, RandomState};
-use std::sync::Weak;
-use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use vfq_core::round::ROUND_LIFETIME_MS;
 use vfq_protocol::limits::LANE_TIMEOUT;
 
-use super::upload_pacer::UploadPacer;
+use super::upload_pacer::{PartCounters, UploadPacer};
 
-/// The time for which no request is deferred after a deferral has cost a client [`LANE_TIMEOUT`].
+/// The time for which a link's uploads defer no request, after one has cost a client [`LANE_TIMEOUT`].
 /// A coordinator that reads slowly, or drops the reply, then cannot fail the repeated query too.
 const SUSPENSION_TIME: Duration = Duration::from_secs(60);
 
@@ -27,14 +25,16 @@ struct ReplyList {
     replies: Vec<LargeReply>,
     /// Its key is secret, so a coordinator cannot make another's request collide with its own.
     hasher: RandomState,
-    suspension_end: Option<Instant>,
+    /// The link of the latest late upload, and the end of its suspension.
+    suspension: Option<(usize, Instant)>,
 }
 
 struct LargeReply {
     request_hash: u64,
     start_time: Instant,
-    /// The parts that its first unfinished upload has sent.
-    part_counter: Weak<AtomicUsize>,
+    /// The link for whose upload the others' requests are deferred.
+    link_id: usize,
+    part_counters: PartCounters,
     /// The links whose request has been deferred.
     deferred_link_ids: Vec<usize>,
 }
@@ -45,7 +45,7 @@ impl LargeReplies {
         let ReplyList { replies, hasher, .. } = &mut *self.0.lock();
         let request_hash = hasher.hash_one(request);
         let reply = replies.iter_mut().find(|reply| reply.request_hash == request_hash)?;
-        Some(UploadPacer::start_upload(&mut reply.part_counter, now))
+        Some(UploadPacer::start_upload(&mut reply.part_counters, now))
     }
 
     /// Returns whether the encoded `request` is the first repetition of one with a large reply by the
@@ -57,9 +57,9 @@ impl LargeReplies {
         is_large: bool,
         now: Instant,
     ) -> bool {
-        let ReplyList { replies, hasher, suspension_end } = &mut *self.0.lock();
+        let ReplyList { replies, hasher, suspension } = &mut *self.0.lock();
         replies.retain(|reply| now < reply.start_time + Duration::from_millis(ROUND_LIFETIME_MS));
-        if (replies.is_empty() && !is_large) || suspension_end.is_some_and(|end| now < end) {
+        if replies.is_empty() && !is_large {
             return false;
         }
         let request_hash = hasher.hash_one(request);
@@ -68,15 +68,23 @@ impl LargeReplies {
             let reply = LargeReply {
                 request_hash,
                 start_time: now,
-                part_counter: Weak::new(),
+                link_id,
+                part_counters: Vec::new(),
                 deferred_link_ids: Vec::new(),
             };
             replies.extend(is_large.then_some(reply));
             return false;
         };
         let was_deferred = reply.deferred_link_ids.contains(&link_id);
+        if !was_deferred && suspension.is_some_and(|(id, end)| id == reply.link_id && now < end) {
+            // This link replaces the suspended one, once its reply is evaluated.
+            if is_large {
+                reply.link_id = link_id;
+            }
+            return false;
+        }
         if was_deferred && now >= reply.start_time + LANE_TIMEOUT {
-            *suspension_end = Some(now + SUSPENSION_TIME);
+            *suspension = Some((reply.link_id, now + SUSPENSION_TIME));
         }
         reply.deferred_link_ids.extend((!was_deferred).then_some(link_id));
         !was_deferred
@@ -104,5 +112,29 @@ mod tests {
             replies.defer_request(0, &[request], true, start_time + Duration::from_secs(second))
         });
         assert_eq!(actual, [false, true, false, false, false, false, true]);
+    }
+
+    #[test]
+    fn suspension_affects_only_the_link_whose_upload_was_late() {
+        let (replies, start_time) = (LargeReplies::default(), Instant::now());
+        let requests = [
+            (0, 0, 0),
+            (1, 0, 1),
+            (1, 0, 7),
+            (1, 1, 10),
+            (2, 1, 10),
+            (0, 2, 20),
+            (1, 2, 20),
+            (2, 2, 20),
+        ];
+        let actual = requests.map(|(link_id, request, second)| {
+            replies.defer_request(
+                link_id,
+                &[request],
+                true,
+                start_time + Duration::from_secs(second),
+            )
+        });
+        assert_eq!(actual, [false, true, false, false, true, false, false, true]);
     }
 }

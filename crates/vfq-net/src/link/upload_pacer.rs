@@ -1,65 +1,53 @@
-//! Keeps the second upload of a large reply from delaying the first on a shared uplink.
+//! Keeps a further upload of a large reply from delaying the earlier ones on a shared uplink.
 //!
-//! Only sending shows whether the second link is faster. So the second upload continues while it
-//! gains on the first, and otherwise pauses while the first keeps its rate.
+//! Only sending shows whether its link is faster. So an upload continues while it gains on the
+//! earlier ones, and otherwise pauses while they keep their rate.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-/// The time over which the two uploads are compared. A paused one reports progress this often.
+/// The time over which uploads are compared. A paused one reports progress this often.
 const INTERVAL: Duration = Duration::from_millis(500);
 
-/// One link's upload of a large reply.
-pub enum UploadPacer {
-    /// Counts the sent parts, until it is dropped.
-    First(Arc<AtomicUsize>),
-    Second(SecondUpload),
-}
+/// The number of parts that each upload of a reply has sent, until it ends.
+pub(super) type PartCounters = Vec<Weak<AtomicUsize>>;
 
-pub struct SecondUpload {
-    first_counter: Weak<AtomicUsize>,
+/// One link's upload of a large reply.
+pub struct UploadPacer {
+    counter: Arc<AtomicUsize>,
+    earlier_counters: PartCounters,
     interval_end: Instant,
-    /// The first upload's parts before this interval, and this one's within it.
-    first_count: usize,
+    /// The earlier uploads' parts before this interval, and this one's within it.
+    earlier_count: usize,
     own_count: usize,
-    /// While paused, the parts that the first must send in each interval.
+    /// While paused, the parts that the earlier uploads must send in each interval.
     required_count: Option<usize>,
 }
 
 impl UploadPacer {
-    /// Starts the second upload if `first_counter` belongs to an unfinished one, or else the first.
-    pub fn start_upload(first_counter: &mut Weak<AtomicUsize>, now: Instant) -> Self {
-        let Some(counter) = first_counter.upgrade() else {
-            let counter = Arc::default();
-            *first_counter = Arc::downgrade(&counter);
-            return Self::First(counter);
-        };
-        Self::Second(SecondUpload {
-            first_counter: first_counter.clone(),
+    /// Starts an upload behind those of `counters`, and adds it to them.
+    pub(super) fn start_upload(counters: &mut PartCounters, now: Instant) -> Self {
+        counters.retain(|counter| counter.strong_count() > 0);
+        let pacer = Self {
+            counter: Arc::default(),
+            earlier_counters: counters.clone(),
             interval_end: now + INTERVAL,
-            first_count: counter.load(Ordering::Relaxed),
+            earlier_count: sum_parts(counters),
             own_count: 0,
             required_count: None,
-        })
+        };
+        counters.push(Arc::downgrade(&pacer.counter));
+        pacer
     }
 
     /// Counts a part as sent at `now`, or returns the time until which it must wait.
     pub fn admit_part(&mut self, now: Instant) -> Result<(), Instant> {
-        match self {
-            Self::First(counter) => _ = counter.fetch_add(1, Ordering::Relaxed),
-            Self::Second(second) => second.admit_part(now)?,
-        }
-        Ok(())
-    }
-}
-
-impl SecondUpload {
-    fn admit_part(&mut self, now: Instant) -> Result<(), Instant> {
-        let Some(counter) = self.first_counter.upgrade() else { return Ok(()) };
         if now >= self.interval_end {
-            let total_count = counter.load(Ordering::Relaxed);
-            let sent_count = total_count - std::mem::replace(&mut self.first_count, total_count);
+            let total_count = sum_parts(&self.earlier_counters);
+            // The total falls when an upload ends.
+            let sent_count =
+                total_count.saturating_sub(std::mem::replace(&mut self.earlier_count, total_count));
             let is_gaining = 2 * std::mem::take(&mut self.own_count) > 3 * sent_count;
             self.required_count = match self.required_count {
                 Some(count) => (sent_count >= count).then_some(count),
@@ -71,8 +59,13 @@ impl SecondUpload {
             return Err(self.interval_end);
         }
         self.own_count += 1;
+        self.counter.fetch_add(1, Ordering::Relaxed);
         Ok(())
     }
+}
+
+fn sum_parts(counters: &PartCounters) -> usize {
+    counters.iter().filter_map(Weak::upgrade).map(|counter| counter.load(Ordering::Relaxed)).sum()
 }
 
 #[cfg(test)]
@@ -81,10 +74,11 @@ mod tests {
 
     /// Returns how many parts the second upload sends in each interval, given how many the first
     /// sends and how many the second's link could carry.
+    /// An upload before both is stalled.
     fn count_sent_parts(intervals: &[(usize, usize)]) -> Vec<usize> {
-        let (mut counter, start) = (Weak::new(), Instant::now());
-        let [mut first, mut second] =
-            [(); 2].map(|()| UploadPacer::start_upload(&mut counter, start));
+        let (mut counters, start) = (Vec::new(), Instant::now());
+        let [_stalled, mut first, mut second] =
+            [(); 3].map(|()| UploadPacer::start_upload(&mut counters, start));
         let run_interval = |(index, &(first_count, capacity)): (u32, &(usize, usize))| {
             let now = start + INTERVAL * index;
             let sent_count = (0..capacity).filter(|_| second.admit_part(now).is_ok()).count();

@@ -141,6 +141,14 @@ impl LaneReports {
                                 None => self.start + MAX_TRANSFER_TIME,
                             })
                         }
+                        // Of two deferred coordinators, only the second gets the reply while it runs.
+                        Report::None | Report::Late { is_evaluating: true, .. }
+                            if is_deferred
+                                && rank == TERTIARY_RANK
+                                && target.is_retried[other_rank] =>
+                        {
+                            other.last_contact.unwrap_or(self.start) + SILENCE_TIMEOUT
+                        }
                         _ if is_deferred => return now,
                         // A coordinator that runs sends its first status before any blocks.
                         Report::Late { .. } | Report::Missing(_)
