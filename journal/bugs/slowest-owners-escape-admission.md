@@ -8,9 +8,11 @@ excluded, 15 statements failed, and refusals took 10 s, because they hit second 
 **Cause.** A lane left the leader's window with nine tenths of its owners. Answers wait for the rest too, and nothing bounded their backlog. That this was the cause at full size is an inference from the latencies.
 The simulation shows the same exclusions with 3 slow owners of 40.
 
-**Fix.** An entry that adds owners more than 1.5 s after the lane has left the window limits the cost in flight for a second, in proportion to that lag. One coordinator could delay its entries, so the limit needs
+**Fix.** An entry is late if it adds owners more than 0.75 s after the lane has left the window. Once that lag has grown by 0.75 s more, it limits the cost in flight for a second, in proportion to that lag. One coordinator could delay its entries, so the limit needs
 an eighth of them, and at least two.
 
-**Test.** `overload_of_a_tenth_of_the_owners_is_refused`. At twice those owners' capacity, their whole capacity is answered, at a p99 of 4.9 s, and refusals take 97 ms.
+The first version limited any lag above 1.5 s. A model tester showed that two of 40 owners with a round trip of 1.8 s then got half of all statements refused.
+
+**Tests.** `overload_of_a_tenth_of_the_owners_is_refused` and `distant_owners_cause_no_refusal`.
 
 **Cost.** A few overloaded owners now get queries refused that do not ask them. Overloaded owners that all have the same primary coordinator still cause no refusal.

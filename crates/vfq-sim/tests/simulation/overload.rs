@@ -282,3 +282,14 @@ fn overload_of_a_tenth_of_the_owners_is_refused() {
     assert!(10 * totals.answer_count >= 9 * 12 * CAPACITY as usize);
     assert!(totals.answer_ms[1] <= 5_000 && totals.refusal_ms[1] <= 250);
 }
+
+#[test]
+fn distant_owners_cause_no_refusal() {
+    let mut world = create_world(40, 4);
+    for index in 0..3 {
+        let fault = Fault::Delay(Party::Owner(index), Duration::from_millis(900));
+        world.network.schedule_event(START_TIME, Event::Fault(fault, Duration::from_secs(60)));
+    }
+    let totals = run_load(world, 60, 12, Duration::ZERO);
+    assert_eq!((totals.refusal_count, totals.failure_count), (0, 0), "{totals:?}");
+}

@@ -9,9 +9,12 @@ use std::time::Duration;
 use vfq_core::ids::MemberId;
 use vfq_core::round::{ROUND_LIFETIME_MS, RoundId};
 
-/// The time by which the last owners of a lane may trail the others.
-const MAX_LAG: Duration = Duration::from_millis(1_500);
-/// The time for which a later entry limits the load.
+const ROUND_LIFETIME: Duration = Duration::from_millis(ROUND_LIFETIME_MS);
+/// An entry is late if it trails the end of its lane by more than this.
+const MIN_LAG: Duration = Duration::from_millis(750);
+/// A distant owner is always late, and no refusal changes that. So only growth beyond this is a backlog.
+const MAX_LAG_GROWTH: Duration = Duration::from_millis(750);
+/// The time for which such an entry limits the load.
 const REPORT_LIFETIME: Duration = Duration::from_secs(1);
 /// A coordinator can delay its entries. So a limit needs one in this many of them, and at least two.
 const QUORUM_DIVISOR: usize = 8;
@@ -20,9 +23,17 @@ const QUORUM_DIVISOR: usize = 8;
 pub(super) struct Stragglers {
     /// The lanes that have left the window, in that order.
     lanes: VecDeque<FinishedLane>,
-    /// For each coordinator with an entry, the cost in flight that its latest late one permits,
-    /// and the time at which that expires.
-    limits: BTreeMap<MemberId, (f64, Duration)>,
+    /// Each coordinator that has had an entry.
+    coordinators: BTreeMap<MemberId, LateEntries>,
+}
+
+#[derive(Default)]
+struct LateEntries {
+    /// Their least lag, which is forgotten at `expiry` unless another one follows.
+    min_lag: Duration,
+    expiry: Duration,
+    /// The cost in flight that they permit, and the time until which that holds.
+    limit: (f64, Duration),
 }
 
 struct FinishedLane {
@@ -35,8 +46,7 @@ struct FinishedLane {
 impl Stragglers {
     /// Records that the lane of `round`, which started with `total_cost_us` in flight, has left the window.
     pub fn add_lane(&mut self, round: RoundId, total_cost_us: u64, now: Duration) {
-        let lifetime = Duration::from_millis(ROUND_LIFETIME_MS);
-        while self.lanes.pop_front_if(|lane| lane.end_time + lifetime < now).is_some() {}
+        while self.lanes.pop_front_if(|lane| lane.end_time + ROUND_LIFETIME < now).is_some() {}
         self.lanes.push_back(FinishedLane { round, end_time: now, total_cost_us, logged_count: 0 });
     }
 
@@ -48,21 +58,25 @@ impl Stragglers {
         logged_count: usize,
         now: Duration,
     ) {
-        let limit = self.limits.entry(coordinator).or_default();
+        let entries = self.coordinators.entry(coordinator).or_default();
         let Some(lane) = self.lanes.iter_mut().rfind(|lane| lane.round == round) else { return };
         let lag = now - lane.end_time;
-        if std::mem::replace(&mut lane.logged_count, logged_count) < logged_count && lag > MAX_LAG {
-            let cost_us = MAX_LAG.div_duration_f64(lag) * lane.total_cost_us as f64;
-            *limit = (cost_us, now + REPORT_LIFETIME);
+        if std::mem::replace(&mut lane.logged_count, logged_count) < logged_count && lag > MIN_LAG {
+            entries.min_lag = if now < entries.expiry { entries.min_lag.min(lag) } else { lag };
+            entries.expiry = now + ROUND_LIFETIME;
+            let factor = (entries.min_lag + MAX_LAG_GROWTH).div_duration_f64(lag);
+            if factor < 1.0 {
+                entries.limit = (factor * lane.total_cost_us as f64, now + REPORT_LIFETIME);
+            }
         }
     }
 
     /// Returns the least cost in flight that a quorum of the coordinators does not exceed.
     pub fn find_limit_us(&self, now: Duration) -> Option<f64> {
-        let limits = self.limits.values().filter(|&&(_, expiry)| now < expiry);
-        let mut costs_us = Vec::from_iter(limits.map(|&(cost_us, _)| cost_us));
+        let limits = self.coordinators.values().map(|it| it.limit).filter(|&(_, end)| now < end);
+        let mut costs_us = Vec::from_iter(limits.map(|(cost_us, _)| cost_us));
         costs_us.sort_by(f64::total_cmp);
-        costs_us.get(self.limits.len().div_ceil(QUORUM_DIVISOR).max(2) - 1).copied()
+        costs_us.get(self.coordinators.len().div_ceil(QUORUM_DIVISOR).max(2) - 1).copied()
     }
 }
 
@@ -70,15 +84,24 @@ impl Stragglers {
 mod tests {
     use super::*;
 
-    #[test]
-    fn only_new_late_results_of_two_coordinators_limit_the_load() {
-        let (mut stragglers, now) = (Stragglers::default(), 2 * MAX_LAG);
-        stragglers.add_lane(RoundId(0), 1_000, Duration::ZERO);
-        let limits = [(0, 90), (0, 91), (1, 91), (1, 92)].map(|(coordinator, logged_count)| {
+    /// Returns the limit after entries with these coordinators, logged counts and lags in ms.
+    fn compute_limit_us(entries: &[(u32, usize, u64)]) -> Option<f64> {
+        let (mut stragglers, mut now) = (Stragglers::default(), Duration::ZERO);
+        stragglers.add_lane(RoundId(0), 1_000, now);
+        for &(coordinator, logged_count, lag_ms) in entries {
+            now = Duration::from_millis(lag_ms);
             stragglers.record_entry(RoundId(0), MemberId(coordinator), logged_count, now);
-            stragglers.find_limit_us(now)
-        });
-        assert_eq!(limits, [None, None, None, Some(500.0)]);
+        }
         assert_eq!(stragglers.find_limit_us(now + REPORT_LIFETIME), None);
+        stragglers.find_limit_us(now)
+    }
+
+    #[test]
+    fn only_a_growing_lag_of_new_results_at_two_coordinators_limits_the_load() {
+        let entries = [(0, 90, 1_250), (1, 91, 1_250), (0, 92, 4_000), (1, 93, 4_000)];
+        assert_eq!(compute_limit_us(&entries), Some(500.0));
+        assert_eq!(compute_limit_us(&entries[..3]), None);
+        assert_eq!(compute_limit_us(&entries[2..]), None);
+        assert_eq!(compute_limit_us(&[&entries[..3], &[(1, 92, 4_000)]].concat()), None);
     }
 }
