@@ -12,18 +12,25 @@ pub(crate) const REDACTED_TEXT: &str = "<not logged>";
 /// The last words of the names of partition columns whose values are periods.
 const PERIOD_WORDS: [&str; 10] =
     ["year", "quarter", "month", "week", "day", "date", "dt", "ds", "hour", "time"];
+/// A period whose name contains one of these describes a person.
+const PERSONAL_WORDS: [&str; 5] = ["birth", "born", "dob", "death", "dod"];
+/// Any other text after a point can be a part of the value.
+const KEPT_EXTENSIONS: [&str; 9] =
+    ["csv", "tsv", "txt", "json", "jsonl", "ndjson", "parquet", "gz", "zst"];
 
 /// Replaces each value of a component `NAME=VALUE` of `path` that may be a patient identifier. Any
-/// column can be mapped to the key, so that is every value except that of a period.
+/// column can be mapped to the key, so that is every value except that of an impersonal period.
 pub(crate) fn redact_path(path: &str) -> String {
     let components = path.split('/').map(|component| {
         let Some((name, value)) = component.split_once('=') else { return component.to_owned() };
         let last_word = name.rsplit(['_', '-', ' ']).next().unwrap_or(name);
-        if PERIOD_WORDS.iter().any(|word| last_word.eq_ignore_ascii_case(word)) {
+        if PERIOD_WORDS.iter().any(|word| last_word.eq_ignore_ascii_case(word))
+            && !PERSONAL_WORDS.iter().any(|word| name.to_lowercase().contains(word))
+        {
             return component.to_owned();
         }
         let extension = Path::new(value).extension().and_then(|extension| extension.to_str());
-        match extension.filter(|extension| extension.chars().all(char::is_alphabetic)) {
+        match extension.filter(|extension| KEPT_EXTENSIONS.contains(extension)) {
             Some(extension) => format!("{name}={REDACTED_TEXT}.{extension}"),
             None => format!("{name}={REDACTED_TEXT}"),
         }

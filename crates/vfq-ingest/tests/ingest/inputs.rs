@@ -331,7 +331,13 @@ fn load_without_recorded_parts_is_found_among_the_first_files() {
 
 #[test]
 fn error_omits_each_partition_value_except_that_of_a_period() {
-    for directory in ["mrn=QWERTZ", "subject_ids=QWERTZ1", "birthday=QWERTZ"] {
+    for directory in [
+        "mrn=QWERTZ",
+        "mrn=X.QWERTZ",
+        "subject_ids=QWERTZ1",
+        "birthday=QWERTZ",
+        "birth_date=QWERTZ",
+    ] {
         let path = format!("d/service_year=2026/{directory}/part.csv");
         let result = read_files(&[(&path, b"service_date\n2026-02-30\n")], "d", "");
         let message = result.err().expect("the date is invalid");
