@@ -8,6 +8,7 @@ use crate::field_class::FieldClass;
 use crate::format::FieldChunk;
 use crate::row_shape::{FIRST_UNMAPPED_BIT, RowShape};
 use crate::totals_labels::FieldRole;
+use crate::trailer_tag::TrailerFinder;
 
 /// After this many records with a date, a code or a category, a last row without one is doubtful.
 const MIN_CONCLUSIVE_ROW_COUNT: u64 = 8;
@@ -35,8 +36,7 @@ pub(crate) struct ShapeChecker {
     field_kinds: Option<[u64; 3]>,
     /// The number of rows without any of `dimensions`.
     sparse_row_count: u64,
-    /// The first row with the tag of a trailer. If it is not the last, records have that tag too.
-    first_tagged_position: Option<Position>,
+    trailers: TrailerFinder,
 }
 
 impl ShapeChecker {
@@ -57,18 +57,20 @@ impl ShapeChecker {
             headings: Vec::new(),
             field_kinds: None,
             sparse_row_count: 0,
-            first_tagged_position: None,
+            trailers: TrailerFinder::default(),
         }
     }
 
     /// Adds the rows of `chunk`. With `are_records`, the user has declared that of all rows.
     pub fn add_chunk(&mut self, chunk: &FieldChunk, are_records: bool) -> Result<(), IngestError> {
-        self.first_tagged_position =
-            self.first_tagged_position.or(chunk.tagged_positions.first().copied());
         let mut header_indexes = chunk.header_indexes.iter().peekable();
         for index in 0..=chunk.shapes.len() {
             while header_indexes.next_if_eq(&&index).is_some() {
                 self.check_row_before_header()?;
+                self.trailers = TrailerFinder::default();
+            }
+            if let Some(&code) = chunk.leading_codes.get(index).filter(|_| !are_records) {
+                self.trailers.add_row(chunk.positions[index], code);
             }
             match chunk.shapes.get(index) {
                 Some(&shape) if are_records => self.add_record(chunk.positions[index], shape),
@@ -131,13 +133,13 @@ impl ShapeChecker {
         self.count_record(row);
     }
 
-    /// Rejects the latest row, which a repeated header follows, if it may be that header's title.
+    /// Rejects the latest row, which a repeated header follows, if it may be that header's title, or a trailer.
     fn check_row_before_header(&self) -> Result<(), IngestError> {
         let Some(((position, row), (_, first_row))) = self.last_row.zip(self.first_row) else {
             return Ok(());
         };
         let is_unmapped = row.filled != 0 && !row.has_mapped_field();
-        if row.has_one_field(first_row) || is_unmapped {
+        if row.has_one_field(first_row) || is_unmapped || self.trailers.trailer_position.is_some() {
             Err(IngestError::UnlikeRecords { position })
         } else {
             Ok(())
@@ -173,8 +175,7 @@ impl ShapeChecker {
 
     /// Returns the position from which the rows so far may be a footer.
     pub fn get_footer_position(&self) -> Option<Position> {
-        let [first, last] = [self.first_row, self.last_row].map(|row| Some(row?.0));
-        let trailer = self.first_tagged_position.filter(|&it| Some(it) == last && last != first);
+        let trailer = self.trailers.trailer_position;
         self.footer.map(|(position, _)| position).or(trailer).filter(|_| !self.accepts_last_rows)
     }
 

@@ -31,6 +31,7 @@ mod subtotals;
 mod time_zone;
 mod totals;
 mod totals_labels;
+mod trailer_tag;
 mod unlabeled_subtotals;
 mod value;
 

@@ -19,9 +19,6 @@ pub(crate) const TOTALS_LABELS: [&str; 12] = [
     "soustotal",
 ];
 
-/// In lower case, some are values of records.
-const TRAILER_TAGS: [&str; 6] = ["TRL", "TRLR", "TRAILER", "FOOTER", "FTR", "EOF"];
-
 /// A value that is the sum of this many others is not accepted as a coincidence.
 pub(crate) const MIN_CONCLUSIVE_TERM_COUNT: u64 = 8;
 
@@ -95,11 +92,4 @@ pub(crate) fn is_totals_label(field: &[u8]) -> bool {
     let prefix = field.first_chunk().map(|prefix: &[u8; 2]| prefix.map(|byte| byte | 0x20));
     matches!(prefix.as_ref(), Some(b"to" | b"su" | b"gr" | b"ge" | b"so" | b"**" | b"--" | b"=="))
         && TOTALS_LABELS.iter().any(|label| characters.clone().eq(label.bytes()))
-}
-
-/// Whether the first letters of `field` are the record type of a trailer, as in `TRL01`.
-#[inline]
-pub(crate) fn has_trailer_tag(field: &[u8]) -> bool {
-    let mut suffixes = TRAILER_TAGS.iter().filter_map(|tag| field.strip_prefix(tag.as_bytes()));
-    suffixes.any(|suffix| !suffix.first().is_some_and(u8::is_ascii_alphabetic))
 }

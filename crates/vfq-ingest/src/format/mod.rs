@@ -28,6 +28,7 @@ use crate::notice::Notices;
 use crate::record_key::{KeyReader, RecordKeys, RowKey};
 use crate::row_shape::RowShape;
 use crate::totals_labels::LabeledRow;
+use crate::trailer_tag::LeadingCode;
 
 /// The length of the prefix in which the format, the delimiter and the header are found.
 const SAMPLE_SIZE_BYTES: u64 = 1 << 20;
@@ -98,8 +99,8 @@ pub(crate) struct FieldChunk {
     /// For each repeated header, the number of `shapes` that precede it.
     pub header_indexes: Vec<usize>,
     pub labeled_rows: Vec<LabeledRow>,
-    /// The records whose first field is unmapped and has the tag of a trailer.
-    pub tagged_positions: Vec<Position>,
+    /// The first field of each record, or none if trailers are not searched for.
+    pub leading_codes: Vec<Option<LeadingCode>>,
     pub notices: Notices,
     pub samples: ColumnSamples,
     /// The malformed row that follows the records, if any.

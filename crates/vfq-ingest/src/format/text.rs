@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use rayon::prelude::*;
+use vfq_core::schema::PATIENT_KEY_NAME;
 
 use super::FieldChunk;
 use super::footer_filter::FooterFilter;
@@ -21,7 +22,8 @@ use crate::options::{IngestOptions, TotalsRows};
 use crate::record_key::KeyReader;
 use crate::row_shape::RowShape;
 use crate::totals::find_label;
-use crate::totals_labels::{FieldRole, LabeledRow, has_trailer_tag};
+use crate::totals_labels::{FieldRole, LabeledRow};
+use crate::trailer_tag::LeadingCode;
 
 const BLOCK_SIZE_BYTES: usize = 64 << 10;
 /// The number of blocks that are parsed in parallel.
@@ -57,6 +59,8 @@ pub struct RowLayout {
     roles: Vec<FieldRole>,
     /// Whether rows are not searched for totals labels.
     keeps_totals_rows: bool,
+    /// Whether the first field is unmapped or the patient key, and so may hold the tag of a trailer.
+    may_start_with_tag: bool,
     /// The bit in a [`RowShape`] for each entry of `roles`.
     column_bits: Vec<u64>,
     /// For each mapped column, its index in `names`.
@@ -195,7 +199,10 @@ impl RowLayout {
         totals_rows: Option<TotalsRows>,
     ) -> Result<Self, ColumnError> {
         let (mut roles, mut field_indexes) = (vec![FieldRole::Unmapped; names.len()], Vec::new());
+        let mut may_start_with_tag = true;
         for (field_index, column) in columns {
+            may_start_with_tag &=
+                field_index != Some(0) || column.attribute.name == PATIENT_KEY_NAME;
             field_indexes.push(field_index);
             if let Some(index) = field_index {
                 roles[index] = FieldRole::of_column(column);
@@ -213,6 +220,7 @@ impl RowLayout {
             keys: mapping.keys.clone(),
             unmapped_indexes: mapping.list_unmapped_indexes(&names),
             samples_columns: mapping.is_detected(),
+            may_start_with_tag,
             names,
             roles,
             keeps_totals_rows: totals_rows == Some(TotalsRows::Keep),
@@ -302,11 +310,9 @@ impl ChunkBuilder {
                 return self.skip_rows(Notice::TotalsRow, 1);
             }
         }
-        if roles.first() == Some(&FieldRole::Unmapped)
-            && has_trailer_tag(get_text(&spans[0]))
-            && !layout.keys.has_legacy_rules
-        {
-            self.chunk.tagged_positions.push(position);
+        if layout.may_start_with_tag && !layout.keys.has_legacy_rules {
+            let code = spans.first().and_then(|span| LeadingCode::parse_field(get_text(span)));
+            self.chunk.leading_codes.push(code);
         }
         self.chunk.positions.push(position);
         self.chunk.push_key(position, &key, &layout.keys);

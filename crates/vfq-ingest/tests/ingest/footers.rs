@@ -150,9 +150,28 @@ fn refuses_a_trailer_with_valid_values_until_it_is_declared() {
 }
 
 #[test]
+fn refuses_a_trailer_at_the_end_of_each_concatenated_file() {
+    let (records, trailer) = (format_records(3), "TRL01,2026-03-05,A10BA02,2\n");
+    let end_of_file = trailer.replace("TRL01", "EOF");
+    assert_error(format!("{HEADER}{trailer}"), &["line 2", "like a trailer"]);
+    assert_error(format!("{HEADER}{records}{trailer}{end_of_file}"), &["line 6", "like a trailer"]);
+    let input = format!("{HEADER}{records}{trailer}").repeat(2);
+    for flags in ["", "--footer-lines 1"] {
+        let message = load_values(&input, flags).unwrap_err();
+        assert!(message.contains("line 5"), "{message}");
+    }
+    assert_eq!(load_values(&input, "--totals-rows keep").unwrap().len(), 8);
+}
+
+#[test]
 fn records_may_have_the_tag_of_a_trailer() {
     for claims in [
-        "TRL01,02,10",
+        "QZX4B7AB,02,10 FTR7Q2ZX,05,2",
+        "K1,02,10 TRL7Q2ZX,05,2",
+        "K1,02,10 TRL0001,05,2",
+        "ABC17,02,10 TRL01,05,2",
+        "TRL9,02,10 TRL10,05,2",
+        "TRL,02,10 NY,02,20 TRL,05,2",
         "K1,02,10 TRL01,02,20 TRL02,05,2",
         "TRL01,02,10 K1,05,2",
         "K1,02,1 TRLX1,05,2",
