@@ -12,7 +12,7 @@ waits for a quarter of the timeout. Asking sooner would upload every slow proof 
 
 **Tests:** `one_coordinator_hides_no_owner_while_another_is_down`, `owner_and_its_coordinator_cannot_fail_or_hold_up_a_query`,
 `owner_that_colludes_with_one_of_three_coordinators_delays_only_the_first_query`, `two_faults_of_coordinators_fail_no_query_and_hide_no_owner`
-and `third_coordinator_of_a_running_network_replaces_the_two_others`. The first two replace the expected failures with two coordinators.
+and `third_coordinator_of_a_running_network_replaces_the_two_others`. With two coordinators, the first two cases remain known issues, with their expected failures.
 
 **Cost:** Half as many connections again. Any two of an owner's three coordinators can exclude it together, so the simulation's checker
 excuses false reports of the first two, as before, although the third is correct. It no longer excuses a crash or a pause of one of them.

@@ -222,6 +222,17 @@ async fn lost_link_of_either_coordinator_excludes_no_owner() {
     }
 }
 
+/// The client cannot tell this from an offline owner, which must not block an answer.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue: two faulty coordinators hide a healthy owner")]
+async fn known_issue_one_of_two_coordinators_hides_no_owner_while_the_other_is_down() {
+    let network = FaultyNetwork::start().await;
+    network.replace_outcome(0, Replacement::Offline);
+    network.set_behaviors([None, Some(StaySilent)]);
+    let exclusions = network.query_exclusions(0.1).await.unwrap_or_default();
+    assert!(exclusions.is_empty(), "known issue: two faulty coordinators hide a healthy owner");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn one_coordinator_hides_no_owner_while_another_is_down() {
     let pairs = [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)];

@@ -21,6 +21,24 @@ fn owner_cannot_fail_a_query_with_the_reason_of_a_withheld_result() {
     }
 }
 
+/// The client cannot tell this from a leader that does not log an honest owner's result.
+#[test]
+#[should_panic(expected = "known issue: an owner and one coordinator fail a query")]
+fn known_issue_owner_and_one_of_two_coordinators_cannot_fail_a_query() {
+    let mut harness = Harness::start(0.5);
+    while !harness.is_finished() {
+        harness.open_round(|_| ());
+        let owner = harness.round().list_primary_owners(0)[0];
+        let [blocks, _] = harness.log_entry(0, &[owner]);
+        harness.send_event(0, blocks);
+        harness.send_status(1, &[(owner, OFFLINE)]);
+        harness.deliver_all_except(&[owner]);
+        harness.wait_for_decision();
+    }
+    let result = harness.take_exclusions();
+    assert!(result.is_ok(), "known issue: an owner and one coordinator fail a query");
+}
+
 /// Correct coordinators report this of an owner that sends bytes at the minimum rate, or takes 20
 /// times the estimated time, on purpose. An honest owner on a slow link or machine looks the same.
 #[test]
