@@ -47,6 +47,8 @@ pub use answer::{Answer, AnswerStats};
 pub use answer_file::{
     ANSWER_FORMAT, SavedAnswer, verify_answer_file, verify_limited_file, verify_saved_answer,
 };
+#[cfg(feature = "fuzzing")]
+pub use certified::fuzzing;
 pub use certified::{FinalizationError, LOGGED_ANSWER_FORMAT, Study};
 pub use checks::Finding;
 pub use clock::{Clock, DualClock};

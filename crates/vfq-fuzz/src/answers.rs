@@ -1,5 +1,6 @@
 //! Whole answers: computing one from a statement, and verifying a saved one.
 
+use vfq_client::fuzzing::{check_progress, encode_progress};
 use vfq_client::{
     ANSWER_FORMAT, Answer, AnswerStats, LOGGED_ANSWER_FORMAT, SavedAnswer, verify_answer_file,
 };
@@ -46,8 +47,20 @@ pub const SAVED_ANSWER: Target =
 /// The same, for a pending or Certified answer.
 pub const LOGGED_ANSWER: Target = Target {
     name: "logged_answer",
-    build_seeds: build_logged_answers,
+    build_seeds: || build_logged_answers().iter().map(|(_, logged)| encode(logged)).collect(),
     check_input: check_logged_answer,
+};
+
+/// The same, for the progress of a study.
+pub const STUDY_PROGRESS: Target = Target {
+    name: "study_progress",
+    build_seeds: || {
+        let answers = build_logged_answers().into_iter();
+        answers
+            .map(|(answer, mut logged)| encode_progress(&answer, logged.groups.remove(0).rounds))
+            .collect()
+    },
+    check_input: |input| check_progress(input, &STATEMENTS),
 };
 const CERTIFIERS: [MemberId; 3] = [MemberId(4), MemberId(5), MemberId(6)];
 
@@ -119,13 +132,14 @@ fn add_row_proofs(answer: &Answer) -> Answer {
     Answer::new(committed.finish().unwrap(), AnswerStats::default(), &derive_key("analyst", 0))
 }
 
-fn build_logged_answers() -> Vec<Vec<u8>> {
+fn build_logged_answers() -> Vec<(Answer, LoggedAnswer)> {
     let mut registry = FIXTURE.registry.clone();
     CERTIFIERS.into_iter().for_each(|member| registry.enroll_test_certifier(member, false));
     let rounds = STATEMENTS.iter().filter_map(|sql| run_round(&registry, sql).unwrap());
     let files = rounds.take(SEED_COUNT).map(|(answer, round)| {
         let attestations = CERTIFIERS.map(|member| round.sign_attestation(member, |_| ()));
-        encode(&round.build_logged_answer(&answer, attestations.into()))
+        let logged = round.build_logged_answer(&answer, attestations.into());
+        (answer, logged)
     });
     files.collect()
 }

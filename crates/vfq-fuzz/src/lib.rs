@@ -50,6 +50,7 @@ pub const TARGETS: &[Target] = &[
     rounds::ROUND_RESULTS,
     answers::SAVED_ANSWER,
     answers::LOGGED_ANSWER,
+    answers::STUDY_PROGRESS,
     row_proofs::SCAN_PROOF,
     shared_proofs::SHARED_PROOF,
     row_proofs::TRANSITION_PROOF,

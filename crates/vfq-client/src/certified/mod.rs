@@ -2,6 +2,8 @@
 
 mod exceptions;
 mod finalization;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod log_proofs;
 mod replacement;
 mod study;

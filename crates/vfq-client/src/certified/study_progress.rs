@@ -54,9 +54,9 @@ pub(super) struct AcceptedBatch {
 
 /// The analyst signs it, because only the analyst has checked the tags and the row proofs.
 #[derive(Serialize, Deserialize)]
-struct ProgressFile {
-    scope: Hash,
-    batches: Vec<SavedBatch>,
+pub(super) struct ProgressFile {
+    pub scope: Hash,
+    pub batches: Vec<SavedBatch>,
 }
 
 type SavedBatch = (Vec<String>, StoredResults, Option<AcceptedBatch>);
@@ -81,7 +81,7 @@ impl StudyProgress {
     /// Divides the statements into batches, among which are those of `saved` that they still contain.
     pub fn new(study: &Study, classes: &[Class], scope: Hash, saved: Vec<SavedBatch>) -> Self {
         let (mut batches, mut end) = (BTreeMap::new(), 0);
-        for (sqls, results, accepted) in saved {
+        for (sqls, results, accepted) in saved.into_iter().filter(|(sqls, ..)| !sqls.is_empty()) {
             let mut windows = study.statements[end..].windows(sqls.len());
             if let Some(start) = windows.position(|it| it == sqls).map(|offset| end + offset) {
                 end = start + sqls.len();
