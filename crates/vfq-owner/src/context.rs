@@ -97,7 +97,8 @@ impl Context {
         let handler = Arc::new(RequestHandler {
             served: RwLock::default(),
             pins: Default::default(),
-            query_buffer: (config.limits.query_log_bytes > 0).then(QueryBuffer::default),
+            query_buffer: (config.limits.query_log_bytes > 0)
+                .then(|| QueryBuffer::new(config.limits.get_max_logged_scan_bytes())),
             #[cfg(feature = "simulation")]
             interceptor: options.interceptor.clone(),
         });

@@ -17,6 +17,8 @@ pub(crate) use self::disk::{
 
 /// A lower `disk_bytes` would leave too little for the version journal.
 const MIN_DISK_BYTES: u64 = 1 << 20;
+/// The allowance for the header of a record of the query log, and for the attributes that it defines.
+const LOG_RECORD_OVERHEAD_BYTES: u64 = 4 << 10;
 
 /// The resources that an owner may use.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +68,13 @@ impl ResourceLimits {
     /// Returns `query_log_bytes`, reduced to the query log's share of `disk_bytes`.
     pub(crate) fn get_query_log_bytes(&self) -> u64 {
         self.query_log_bytes.min(self.disk_bytes.map_or(u64::MAX, disk::compute_share))
+    }
+
+    /// Returns the size of the largest scan that keeps one of the query log's two files within its
+    /// half of the share of `disk_bytes`.
+    pub(crate) fn get_max_logged_scan_bytes(&self) -> Option<usize> {
+        Some((compute_share(self.disk_bytes?) / 2).saturating_sub(LOG_RECORD_OVERHEAD_BYTES)
+            as usize)
     }
 }
 

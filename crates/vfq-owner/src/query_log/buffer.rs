@@ -35,6 +35,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// Passes requests to a disk thread. The `record_*` methods do not wait for it.
 #[derive(Default)]
 pub(crate) struct QueryBuffer {
+    /// A larger scan is declined, and its request is logged without it.
+    max_scan_bytes: Option<usize>,
     state: Mutex<BufferState>,
     /// Signals that `written_count` has grown.
     has_written: Notify,
@@ -72,6 +74,16 @@ impl BufferState {
 }
 
 impl QueryBuffer {
+    pub fn new(max_scan_bytes: Option<usize>) -> Self {
+        Self { max_scan_bytes, ..Self::default() }
+    }
+
+    /// Whether the encoded `scan` would take the log beyond its share of `disk_bytes`. The owner must
+    /// then not answer it.
+    pub fn is_oversized(&self, scan: &[u8]) -> bool {
+        self.max_scan_bytes.is_some_and(|max_bytes| scan.len() > max_bytes)
+    }
+
     /// Starts to write to the data directory of `context`.
     pub fn open(&self, context: &Arc<Context>) {
         let mut state = self.state.lock();
@@ -179,7 +191,10 @@ impl QueryBuffer {
         let (time_ms, pending) = (read_wall_clock_ms(), &mut state.pending);
         pending.attributes.extend(attributes);
         pending.entries.reserve(expected_bytes);
-        for (request, outcome) in entries {
+        for (mut request, outcome) in entries {
+            if self.is_oversized(request.scan) {
+                request.scan = &[];
+            }
             // Answered requests exceed the limit only by those that were in progress.
             let is_answered = matches!(
                 outcome,

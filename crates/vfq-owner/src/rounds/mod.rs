@@ -95,8 +95,10 @@ pub(crate) fn answer_lane(
     };
     let withhold_leaf = |index: usize, leaf: ResultLeaf<'_>| {
         let is_unasked = task.scans[index].askers.iter().all(|&(analyst, _)| is_limited(analyst));
+        let is_oversized = query_buffer.is_some_and(|it| it.is_oversized(task.scans[index].scan));
         let reason = match leaf {
             _ if is_unasked => Some(Refusal::RateLimit),
+            ResultLeaf::Cells(..) if is_oversized => Some(Refusal::Declined),
             ResultLeaf::Cells(..) if !charge_certificate(index) => Some(Refusal::RateLimit),
             ResultLeaf::Cells(_, cells) => {
                 service.upload_limit.take_bytes(cells.len()).err().map(|_| Refusal::BandwidthLimit)

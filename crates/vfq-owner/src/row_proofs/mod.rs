@@ -255,7 +255,9 @@ impl RowProofService {
         let (schema, policy) = (catalog.attributes(), &self.context.config.disclosure);
         scan.validate(schema).or(Err(MissingReason::InvalidScan))?;
         let is_allowed = policy.allows_scan(scan, schema, &catalog.limits().disclosure);
-        is_allowed.then_some(()).ok_or(MissingReason::Declined)
+        let query_buffer = self.context.handler.query_buffer.as_ref();
+        let is_oversized = query_buffer.is_some_and(|it| it.is_oversized(&encode(scan)));
+        (is_allowed && !is_oversized).then_some(()).ok_or(MissingReason::Declined)
     }
 }
 

@@ -307,6 +307,24 @@ async fn owner_declines_requests_while_too_many_entries_wait_for_the_disk() {
 }
 
 #[tokio::test]
+async fn scan_that_exceeds_the_share_of_disk_bytes_is_declined() {
+    let mut network = Network::start();
+    network.config.limits.disk_bytes = Some(1 << 20);
+    let owner = network.start_loaded_owner(&generate_batches::<1>()).await;
+    let (version, scan) = (network.get_root().version, encode_large_scan(80_000));
+    assert_eq!(network.request_result(version, &scan).await, Err(MissingReason::Declined));
+    let scans = [vfq_core::encoding::decode(&scan).unwrap()];
+    let proof = network.request_row_proof(ANALYST, version, &scans).await;
+    assert_eq!(proof.err(), Some(TaskReport::Missing(MissingReason::Declined)));
+    network.request_result(version, &encode_large_scan(20_000)).await.unwrap();
+    owner.shutdown().await;
+    let queries = list_queries(&network);
+    let actual = Vec::from_iter(queries.iter().map(|it| (it.refusal, it.row_scan.is_some())));
+    let declined = (Some(MissingReason::Declined), false);
+    assert_eq!(actual, [declined, declined, (None, true)]);
+}
+
+#[tokio::test]
 async fn scan_that_exceeds_the_size_of_the_query_log_is_logged() {
     let mut network = Network::start();
     network.config.limits.query_log_bytes = 2_000;
