@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import time
 
 import vfq
 
@@ -101,3 +102,42 @@ def known_issue_node_returns_from_a_higher_abandoned_epoch(network, is_control):
     result = network.run_as("r0", "ready", "--timeout=20", check=False)
     network.wait_until_ready(*NODES[1:])
     return result.returncode == 0, result.stderr
+
+
+@declare_issue(r"finalize has exit code 5.*not Certified", on_request="slow")
+def known_issue_pending_answer_is_certified_after_a_recovery_that_loses_later_entries(
+    network, is_control
+):
+    """Certifiers whose log the new epoch does not continue drop all earlier replies."""
+    network.create(certifier_count=3, owner_count=2, period_seconds=10)
+    network.ingest_claims(100)
+
+    def has_stopped_within_period():
+        period = time.time() // 10
+        network.require_answer(COUNT_SQL, "--save-pending=answer.vfq")
+        network.stop_processes("o1")
+        if not (is_in_time := time.time() // 10 == period):
+            network.start_servers("o1")
+        return is_in_time
+
+    assert poll_until(has_stopped_within_period, 120)
+    servers, paths = ("r0", "c0"), ("r0/data", "c0/secret.log-copy")
+    network.stop_processes(*servers)
+    for path in paths:
+        shutil.copytree(network.directory / path, network.directory / "backup" / path)
+    network.start_servers(*servers)
+    network.wait_until_ready(*servers)
+    directories = [network.directory / f"k{index}/data/periods" for index in range(3)]
+    assert poll_until(lambda: all(any(path.iterdir()) for path in directories), 120)
+    network.stop_processes(*servers)
+    for path in () if is_control else paths:
+        shutil.rmtree(network.directory / path)
+        (network.directory / "backup" / path).rename(network.directory / path)
+    network.start_servers(*servers)
+    assert poll_until(
+        lambda: network.run_steward("recover", "--accept-loss", check=False).returncode == 0, 60
+    )
+    network.join_network("alice")
+    network.start_servers("o1")
+    result = network.run_as("alice", "finalize", "--timeout=60", "answer.vfq", check=False)
+    return result.returncode == 0, f"finalize has exit code {result.returncode}: {result.stderr}"

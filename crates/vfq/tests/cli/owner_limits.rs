@@ -36,9 +36,7 @@ fn cpu_and_bandwidth_limits_apply_to_the_running_owner() {
     assert_eq!(cores.len(), 1);
 }
 
-/// Each deleted key leaves a tombstone, whether or not it was stored.
-#[test]
-fn deletions_at_the_disk_limit_leave_space_for_their_roots() {
+fn start_clinic_with_disk_limit() -> Clinic {
     let clinic = Clinic::start();
     clinic.kill_process();
     let path = clinic.0.get_path("clinic.toml");
@@ -46,6 +44,13 @@ fn deletions_at_the_disk_limit_leave_space_for_their_roots() {
     config.limits.disk_bytes = Some(1 << 20);
     write_toml(path.as_ref(), &config).unwrap();
     clinic.0.run_cluster_command("start clinic").assert_success();
+    clinic
+}
+
+/// Each deleted key leaves a tombstone, whether or not it was stored.
+#[test]
+fn deletions_at_the_disk_limit_leave_space_for_their_roots() {
+    let clinic = start_clinic_with_disk_limit();
     let ingest_keys = |mode: &str, keys: &mut dyn Iterator<Item = u32>| {
         let rows = String::from_iter(keys.map(|key| format!("K{key},{}\n", key % 90)));
         let flags = format!("--id-column id --mode {mode} --as-of 2026-01-01 --timeout 20");
@@ -71,4 +76,30 @@ fn deletions_at_the_disk_limit_leave_space_for_their_roots() {
     clinic.run_command("announce body_mass --type integer --timeout 20").assert_success();
     let sql = "SELECT COUNT(*), COUNT(body_mass) FROM records WHERE owner_id = 1";
     assert_eq!(clinic.0.query_rows(sql), serde_json::json!([[20_000 - deleted_count, 0]]));
+}
+
+/// A retraction's record has a byte for each row, which can exceed the reserve of `disk_bytes`.
+#[test]
+#[should_panic(expected = "known issue: no space to clear")]
+fn known_issue_owner_at_the_disk_limit_clears_narrow_rows() {
+    let clinic = start_clinic_with_disk_limit();
+    let mut stored_count = 0;
+    for seed in 0..100u64 {
+        let ages = (0..20_000).map(|index| (index * index + seed * index) % 100_003 % 90);
+        let rows = String::from_iter(ages.map(|age| format!("{}-01-02,{age}\n", 1910 + seed)));
+        let output = clinic.ingest_text("--mode append", &format!("service_date,age\n{rows}"));
+        if output.exit_code != Some(0) {
+            output.assert_failure(1, "limits.disk_bytes");
+            break;
+        }
+        stored_count += 20_000;
+    }
+    let command =
+        format!("steward set-retraction-quota --config DIR/steward.toml 1 {stored_count}");
+    clinic.0.run_command(&command).assert_success();
+    let output = clinic.run_command(&format!("clear --confirm {stored_count}"));
+    if output.exit_code != Some(0) {
+        output.assert_failure(1, "limits.disk_bytes");
+        panic!("known issue: no space to clear {stored_count} rows");
+    }
 }
