@@ -33,7 +33,7 @@ mod storage;
 #[cfg(feature = "simulation")]
 pub mod virtual_node;
 
-pub use archive::cold_storage::move_to_cold_storage;
+pub use archive::cold_storage::{ArchiveAction, move_to_cold_storage};
 pub use config::{RegistryConfig, read_genesis_file, write_genesis_file};
 pub use error::RegistryError;
 pub use key_set::{KeySetError, sign_next_key_set};

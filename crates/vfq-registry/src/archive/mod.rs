@@ -121,13 +121,19 @@ pub(crate) struct Archive {
 }
 
 impl Archive {
-    /// Loads the sets of missing and of cold blocks. If the former is lost, no block is confirmed.
-    /// Earlier releases wrote it only after a block was missing, so it may not be `is_required`.
+    /// Loads the sets of missing and of cold blocks.
     pub fn load_block_sets(&self, is_required: bool) -> io::Result<()> {
+        self.load_missing_blocks(is_required)?;
+        self.store.load_cold_blocks()
+    }
+
+    /// Loads the set of missing blocks. If it is lost, no block is confirmed. Earlier releases wrote
+    /// it only after a block was missing, so it may not be `is_required`.
+    fn load_missing_blocks(&self, is_required: bool) -> io::Result<()> {
         if !self.store.load_missing_blocks(is_required)? {
             self.mark_missing_after(&ArchiveHead::default());
         }
-        self.store.load_cold_blocks()
+        Ok(())
     }
 
     /// Returns the same log with its blocks in cold storage. Only a thread that may block can read it.

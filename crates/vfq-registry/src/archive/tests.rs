@@ -1,6 +1,6 @@
 use vfq_core::merkle::{compute_root, prove_inclusion, verify_inclusion};
 
-use super::cold_storage::move_files;
+use super::cold_storage::{ArchiveAction, move_files};
 use super::tile_reader::TileReader;
 use super::*;
 use crate::storage::directory::Directory;
@@ -92,7 +92,7 @@ fn links_no_cold_file_of_another_history() {
     let root = tempfile::tempdir().unwrap();
     let [abandoned_data, data, cold] = ["old", "new", "cold"].map(|name| root.path().join(name));
     let (abandoned, _) = build_archive(Directory::new(abandoned_data.clone()), ENTRY_COUNT);
-    move_files(&abandoned, &abandoned_data, &cold, 0, |_| ()).unwrap();
+    move_files(&abandoned, &abandoned_data, &cold, 0, |_, _| ()).unwrap();
     let store = Arc::new(BlockStore::new(Directory::new(data.clone())));
     let mut archive = Archive { store, head: ArchiveHead::default() };
     let mut entries: Vec<_> = (0..ENTRY_COUNT).map(build_entry).collect();
@@ -100,7 +100,7 @@ fn links_no_cold_file_of_another_history() {
     archive.append_entries(&entries).unwrap();
     archive.store.mark_missing(Stream::Entries, 0..1);
     archive.store.sync().unwrap();
-    let error = move_files(&archive, &data, &cold, 0, |_| ()).unwrap_err();
+    let error = move_files(&archive, &data, &cold, 0, |_, _| ()).unwrap_err();
     assert!(error.to_string().contains("another history"), "{error}");
 }
 
@@ -115,7 +115,7 @@ fn cold_files_belong_to_the_owner_of_the_data() {
         chown(&data, Some(4711), None).unwrap();
     }
     let mut user_ids = Vec::new();
-    move_files(&archive, &data, &cold, 0, |path| user_ids.push(get_user_id(path))).unwrap();
+    move_files(&archive, &data, &cold, 0, |path, _| user_ids.push(get_user_id(path))).unwrap();
     user_ids.dedup();
     assert_eq!((user_ids, get_user_id(&cold)), (vec![get_user_id(&data)], get_user_id(&data)));
 }
@@ -126,7 +126,7 @@ fn links_no_tiles_or_offsets_of_another_history() {
         let root = tempfile::tempdir().unwrap();
         let [data, cold] = ["data", "cold"].map(|name| root.path().join(name));
         let (archive, _) = build_archive(Directory::new(data.clone()), LONG_ENTRY_COUNT);
-        move_files(&archive, &data, &cold, 0, |_| ()).unwrap();
+        move_files(&archive, &data, &cold, 0, |_, _| ()).unwrap();
         let (id, cold_store) =
             (BlockId { stream, index: 127 }, BlockStore::new(Directory::new(cold.clone())));
         let foreign_block = cold_store.read_block(BlockId { index: 126, ..id }).unwrap();
@@ -134,30 +134,61 @@ fn links_no_tiles_or_offsets_of_another_history() {
         let path = data.join(id.get_file_name());
         std::fs::remove_file(&path).unwrap();
         archive.store.mark_missing(stream, 0..1);
-        assert!(move_files(&archive, &data, &cold, 0, |_| ()).is_err() && !path.is_symlink());
+        assert!(move_files(&archive, &data, &cold, 0, |_, _| ()).is_err() && !path.is_symlink());
     }
 }
 
 #[test]
-fn cold_storage_and_the_newest_files_restore_a_log_that_no_node_had_moved() {
+fn cold_storage_and_the_incomplete_files_restore_a_log_that_no_node_had_moved() {
     let root = tempfile::tempdir().unwrap();
     let [data, wiped_data, cold] = ["data", "wiped", "cold"].map(|name| root.path().join(name));
     let (archive, _) = build_archive(Directory::new(data.clone()), LONG_ENTRY_COUNT);
-    move_files(&archive, &data, &cold, 100, |path| panic!("{path:?} is not kept")).unwrap();
+    move_files(&archive, &data, &cold, 100, |_, action| assert_eq!(action, ArchiveAction::Copy))
+        .unwrap();
     let store = Arc::new(BlockStore::new(Directory::new(wiped_data.clone())));
     let wiped = Archive { store, head: archive.head.clone() }.include_cold_storage();
     wiped.mark_missing_after(&ArchiveHead::default());
     for stream in archive.head.list_streams() {
         let file_count = archive.head.get_block_count(stream) / block_id::BLOCKS_PER_FILE;
-        let first =
-            BlockId { stream, index: file_count.saturating_sub(1) * block_id::BLOCKS_PER_FILE };
+        let first = BlockId { stream, index: file_count * block_id::BLOCKS_PER_FILE };
         let blocks = archive.read_local_blocks(first, usize::MAX);
         wiped.store.write_blocks(first, blocks.as_chunks().0).unwrap();
     }
-    move_files(&wiped, &wiped_data, &cold, 1, |_| ()).unwrap();
+    wiped.store.sync().unwrap();
+    let list_actions = |kept_file_count| {
+        let store = Arc::new(BlockStore::new(Directory::new(wiped_data.clone())));
+        assert!(store.load_missing_blocks(true).unwrap());
+        let (stored, mut actions) = (Archive { store, head: archive.head.clone() }, Vec::new());
+        move_files(&stored, &wiped_data, &cold, kept_file_count, |_, it| actions.push(it)).unwrap();
+        actions
+    };
+    let file_count = cold.read_dir().unwrap().count();
+    assert_eq!(list_actions(1), vec![ArchiveAction::Link; file_count]);
     wiped.store.load_cold_blocks().unwrap();
     let expected = archive.read_bundle(0..LONG_ENTRY_COUNT).unwrap();
     assert!(wiped.read_verified_bundle(0..LONG_ENTRY_COUNT).unwrap() == expected);
+
+    // After a restart, the node would still take a local copy for missing.
+    assert_eq!(list_actions(100), []);
+    wiped.store.sync().unwrap();
+    assert_eq!(list_actions(100), vec![ArchiveAction::Restore; file_count]);
+    assert_eq!(list_actions(100), []);
+    std::fs::remove_dir_all(&cold).unwrap();
+    assert!(wiped.read_verified_bundle(0..LONG_ENTRY_COUNT).unwrap() == expected);
+}
+
+#[test]
+fn reports_a_cold_copy_of_a_kept_file_that_is_of_another_history() {
+    let root = tempfile::tempdir().unwrap();
+    let [abandoned_data, data, cold] = ["old", "new", "cold"].map(|name| root.path().join(name));
+    let (abandoned, _) = build_archive(Directory::new(abandoned_data.clone()), ENTRY_COUNT);
+    move_files(&abandoned, &abandoned_data, &cold, 100, |_, _| ()).unwrap();
+    let store = Arc::new(BlockStore::new(Directory::new(data.clone())));
+    let mut archive = Archive { store, head: ArchiveHead::default() };
+    let build_new_entry = |index| build_entry(index + u64::from(index >= 1000));
+    archive.append_entries(&(0..ENTRY_COUNT).map(build_new_entry).collect::<Vec<_>>()).unwrap();
+    let error = move_files(&archive, &data, &cold, 100, |_, _| ()).unwrap_err();
+    assert!(error.to_string().contains("another directory"), "{error}");
 }
 
 #[test]
@@ -169,7 +200,8 @@ fn cold_storage_bounds_every_stream_and_is_needed_only_for_old_entries_and_proof
     let expected = archive.read_bundle(0..LONG_ENTRY_COUNT).unwrap();
     let count_moved_files = |archive: &Archive, directory| {
         let mut count = 0;
-        move_files(archive, directory, &cold, 1, |_| count += 1).map(|()| count)
+        let count_link = |_: &_, action| count += u32::from(action != ArchiveAction::Copy);
+        move_files(archive, directory, &cold, 1, count_link).map(|()| count)
     };
     let store = Arc::new(BlockStore::new(Directory::new(wiped_data.clone())));
     let wiped = Archive { store, head: archive.head.clone() };
@@ -194,7 +226,7 @@ fn cold_storage_bounds_every_stream_and_is_needed_only_for_old_entries_and_proof
     assert!(archive.read_bundle(0..LONG_ENTRY_COUNT).unwrap() == expected);
 
     // The wiped node fetches the blocks that its peer has kept, and links the others.
-    assert!(move_files(&wiped, &wiped_data, &cold, 1, |_| ()).is_err());
+    assert!(move_files(&wiped, &wiped_data, &cold, 1, |_, _| ()).is_err());
     for stream in archive.head.list_streams() {
         let first = archive.store.find_local_block(BlockId { stream, index: 0 });
         let blocks = archive.read_local_blocks(first, usize::MAX);
@@ -225,7 +257,7 @@ async fn hung_cold_storage_holds_few_threads_and_delays_no_local_read() {
     let root = tempfile::tempdir().unwrap();
     let [data, cold] = ["data", "cold"].map(|name| root.path().join(name));
     let (archive, _) = build_archive(Directory::new(data.clone()), LONG_ENTRY_COUNT);
-    move_files(&archive, &data, &cold, 1, |_| ()).unwrap();
+    move_files(&archive, &data, &cold, 1, |_, _| ()).unwrap();
     archive.store.load_cold_blocks().unwrap();
     let is_mounted = Arc::new(std::sync::OnceLock::<()>::new());
     let mut reads = tokio::task::JoinSet::new();

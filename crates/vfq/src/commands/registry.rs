@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use vfq_registry::{
-    Registry, RegistryConfig, RegistryError, RegistryOptions, move_to_cold_storage,
+    ArchiveAction, Registry, RegistryConfig, RegistryError, RegistryOptions, move_to_cold_storage,
 };
 
 use crate::exit::{CommandResult, Failure, FailureKind};
@@ -61,9 +61,14 @@ fn archive_entries(
 ) -> CommandResult {
     let config = RegistryConfig::load(config_file).map_err(classify_error)?;
     let mut file_count = 0;
-    let report_file = |path: &Path| {
-        file_count += 1;
-        print_diagnostic(format!("Archived {}", path.display()));
+    let report_file = |path: &Path, action| {
+        file_count += u64::from(action != ArchiveAction::Restore);
+        let verb = match action {
+            ArchiveAction::Copy => "Copied",
+            ArchiveAction::Move | ArchiveAction::Link => "Archived",
+            ArchiveAction::Restore => "Restored",
+        };
+        print_diagnostic(format!("{verb} {}", path.display()));
     };
     move_to_cold_storage(&config.data_directory, cold_directory, kept_file_count, report_file)
         .map_err(classify_error)?;
