@@ -4,14 +4,18 @@ build in VFQ_TEST_BINARY."""
 import json
 import os
 import signal
+import struct
+import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
 import psycopg
 import pytest
+import vfq
 from known_issues.load import start_cluster
-from known_issues.network import COUNT_SQL, Network
+from known_issues.network import COUNT_SQL, HTTP_PORT_OFFSET, Network
 from known_issues.slow_links import TABLE_SQL, create_slow_network
 
 pytestmark = pytest.mark.skipif(
@@ -109,3 +113,41 @@ def test_finalize_reports_no_change_of_nan(network):
     assert [owner["reason"] for owner in certified["excluded"]] == ["uncertified"]
     assert certified["rows"] == committed["rows"]
     assert not certified["values_changed"]
+
+
+def test_queries_succeed_after_the_clock_of_the_leader_is_set_back(network):
+    library, source = network.directory / "wall_clock.so", Path(__file__).with_name("wall_clock.c")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
+    clock_files = {name: network.directory / f"{name}.clock" for name in ("r0", "r1", "r2")}
+    for name, path in clock_files.items():
+        path.write_bytes(bytes(24))
+        network.environments[name] = {"LD_PRELOAD": str(library), "WALL_CLOCK_FILE": str(path)}
+    analysts = [f"analyst{index}" for index in range(6)]
+    network.create(3, coordinator_count=3, owner_count=6, analysts=analysts)
+    network.ingest_claims(100)
+    sessions = [network.enter_context(vfq.connect(network.get_config(name))) for name in analysts]
+
+    def set_leader_clock_back():
+        (path,) = (
+            path
+            for name, path in clock_files.items()
+            if json.loads(network.fetch_page(name, HTTP_PORT_OFFSET, "/status"))["role"] == "leader"
+        )
+        with path.open("r+b") as file:
+            file.write(struct.pack("q", -60 * 10**9))
+
+    def run_query(index):
+        sql = f"{COUNT_SQL} WHERE dispense_amount > {index / 100}"
+        sessions[index % len(sessions)].query(sql, cross_check=False)
+
+    query_rate, start_time, futures = 150, time.monotonic(), []
+    with ThreadPoolExecutor(10 * query_rate) as executor:
+        for index in range(27 * query_rate):
+            time.sleep(max(0, start_time + index / query_rate - time.monotonic()))
+            if index == 5 * query_rate:
+                set_leader_clock_back()
+            futures.append(executor.submit(run_query, index))
+    errors = [
+        (index, error) for index, future in enumerate(futures) if (error := future.exception())
+    ]
+    assert not errors, f"{len(errors)} of {len(futures)} queries failed: {errors[0]}"
