@@ -43,8 +43,6 @@ def add_node(network, name, *steward_arguments):
     network.join_network(name)
     network.start_servers(name)
     network.wait_until_ready(name)
-    roster = network.write_file("all.csv", network.run_steward("list", "--format=csv").stdout)
-    assert "0 changes" in network.run_steward("enroll", "--dry-run", roster).stdout
     run_until_available(network, "promote", name)
 
 
@@ -202,8 +200,20 @@ def scenario_ingest_with_its_own_owner_ends_at_a_new_epoch(network):
     process = network.start_process("ingest", *build_deletion(8))
     assert poll_until(lambda: "one retracting root" in network.read_log("ingest"), TIMEOUT_SECONDS)
     run_until_available(network, "recover")
+    network.start_servers("o0")
     assert process.wait(TIMEOUT_SECONDS) == 5
     assert "repeating this command" in network.read_log("ingest")
+    # The ninth deletion waits for the next period.
+    assert network.require_answer(COUNT_SQL)["rows"] == [[92]]
+
+
+def scenario_listing_with_a_learner_is_a_valid_roster(network):
+    create_network(network)
+    run_until_available(network, "enroll", network.initialize_party("registry", "r3"))
+    listing = network.run_steward("list", "--format=csv").stdout
+    assert "learner" in listing
+    roster = network.write_file("all.csv", listing)
+    assert "0 changes" in network.run_steward("enroll", "--dry-run", roster).stdout
 
 
 def scenario_parties_leave_an_abandoned_key_set(network):
@@ -270,9 +280,14 @@ def scenario_nodes_reconnect_after_many_steward_rotations(network):
     keys = [network.run_command("steward", "create-recovery-key", path).stdout for path in paths]
     key_list = ",".join(map(str.strip, keys))
     network.run_steward("rotate-key", f"--set-recovery-keys={key_list}", "--threshold=15")
-    arguments = ["rotate-key", "--offline", *(f"--recovery-key={path}" for path in paths)]
+    arguments = ["rotate-key", *(f"--recovery-key={path}" for path in paths)]
     for _ in range(45):
-        network.run_steward(*arguments)
+        run_until_available(network, *arguments)
+    for name in NODES:
+        network.restart_server(name)
+    assert network.require_answer(COUNT_SQL)["rows"] == [[100]]
+
+    network.run_steward(*arguments, "--offline")
     for name in (*NODES, *COORDINATORS):
         network.join_network(name)
     restart_after_power_loss(network)
@@ -343,14 +358,17 @@ def scenario_recovery_keys_of_a_new_network_replace_a_stolen_key(network):
     assert network.require_answer(COUNT_SQL)["rows"] == [[100]]
     network.run_command("verify", "--trust=steward/trust.toml", "finding.vfq")
 
+
+def scenario_script_in_a_terminal_creates_a_network_without_recovery_keys(network):
+    parties = (("registry", "r0"), ("coordinator", "c0"))
+    rosters = [network.initialize_party(role, name) for role, name in parties]
     descriptors = pty.openpty()
     for descriptor in descriptors:
         network.callback(os.close, descriptor)
-    command = [network.binary, "steward", "create", "--dir=other", "--origin=other"]
+    command = [network.binary, "steward", "create", "--dir=steward", "--origin=test", *rosters]
     options = {"cwd": network.directory, "stdin": descriptors[1], "stdout": descriptors[1]}
-    for waiver, expected in (([], 2), (["--no-recovery-keys"], 0)):
-        result = subprocess.run([*command, *waiver, "r0.csv", "c0.csv"], check=False, **options)
-        assert result.returncode == expected
+    result = subprocess.run(command, check=True, stderr=subprocess.PIPE, text=True, **options)
+    assert "--set-recovery-keys" in result.stderr
 
 
 def scenario_steps_of_wall_clocks_delay_no_round(network):

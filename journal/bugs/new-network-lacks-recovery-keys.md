@@ -5,8 +5,9 @@
   genesis, which was on disk, could do so for a new party even later.
 - **Cause:** `steward create` could not set them.
 - **Fix:** It takes `--recovery-keys`. A key that is never stored signs the genesis and the first anchor, which the nodes log at
-  their start. In a terminal, the command needs them or `--no-recovery-keys`. A script without either gets a note, because the
-  released manual adds them afterwards. A recovery key that the command generates was rejected: it would lie beside the key that
+  their start. Without them, the command prints a note, because the released manual adds them afterwards. Requiring them only in
+  a terminal broke the scripts that inherit one, as a model tester found. A recovery key that the command generates was rejected: it would lie beside the key that
   it protects.
-- **Tests:** `scenario_recovery_keys_of_a_new_network_replace_a_stolen_key`
+- **Tests:** `scenario_recovery_keys_of_a_new_network_replace_a_stolen_key`,
+  `scenario_script_in_a_terminal_creates_a_network_without_recovery_keys`
 - **Cost:** None. A later key that is stolen can still forge a network for a party that has not seen its replacement.

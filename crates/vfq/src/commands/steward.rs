@@ -1,6 +1,6 @@
 //! `vfq steward`: creates a network, and manages its members and their keys.
 
-use std::io::{self, IsTerminal, Write, stdin, stdout};
+use std::io::{self, Write, stdout};
 use std::path::{Path, PathBuf};
 
 use serde_json::{Value, json};
@@ -157,9 +157,6 @@ pub struct CreateArguments {
     /// How many of --recovery-keys must sign
     #[arg(long, value_name = "COUNT", requires = "recovery_keys")]
     threshold: Option<u8>,
-    /// Accept that a lost key ends the network, and that a thief of the key can keep the network
-    #[arg(long, conflicts_with = "recovery_keys")]
-    no_recovery_keys: bool,
     #[command(flatten)]
     rosters: RosterArguments,
 }
@@ -287,14 +284,7 @@ impl StewardCommand {
 impl CreateArguments {
     fn create_network(self) -> CommandResult {
         let recovery_keys = self.threshold.map(|threshold| (self.recovery_keys, threshold));
-        if recovery_keys.is_none() && !self.no_recovery_keys {
-            // Scripts for earlier releases add the keys with `rotate-key`.
-            if stdin().is_terminal() && stdout().is_terminal() {
-                return Err(Failure::usage(anyhow::anyhow!(
-                    "only recovery keys can replace a lost or stolen key; pass --recovery-keys and \
-                     --threshold, or --no-recovery-keys"
-                )));
-            }
+        if recovery_keys.is_none() {
             print_notice(
                 "nothing can replace a lost or stolen key until you run `vfq steward rotate-key \
                  --set-recovery-keys`",
