@@ -120,3 +120,13 @@ fn legacy_recovery_accepts_a_placeholder() {
         RowReader::from_stream(&b"patient_id,sex\nUNKNOWN,F\n"[..], &settings).unwrap();
     assert_eq!(reader.next().unwrap().unwrap().records.rows.row_count, 1);
 }
+
+#[test]
+fn tag_of_a_trailer_is_no_patient() {
+    let load_last = |identifier: &str| {
+        load_values(format!("patient_id,sex\nP1,F\nP2,M\n{identifier},F\n"), FLAGS)
+    };
+    assert_eq!(load_last("TRL7Q2ZX").unwrap().len(), 3);
+    let message = load_last("TRL01").unwrap_err();
+    assert!(message.contains("line 4") && message.contains("like a trailer"), "{message}");
+}
