@@ -221,7 +221,6 @@ impl Coordinators {
                 existing.unwrap_or_else(|| self.dial(endpoint))
             };
             *links = endpoints.iter().map(get_or_dial).collect();
-            self.service.iter().for_each(|service| service.analyst_limit.set_links(links));
             for link in links {
                 #[cfg(feature = "simulation")]
                 link.set_stalled(settings.availability == Availability::Stalled);

@@ -1,20 +1,14 @@
 //! Keeps the scans that an owner answers for each analyst within `limits.analyst_scans_per_minute`.
-//!
-//! A coordinator can invent scans in any analyst's name. So it has only half of the limit for the
-//! scans that no other coordinator has sent too. Clients ask a second one after a refusal.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
-use tokio::sync::watch;
-use vfq_core::hash::{Hash, hash_value};
+use vfq_core::hash::Hash;
 use vfq_core::ids::MemberId;
-use vfq_core::keys::PublicKey;
 use vfq_core::round::RoundId;
 use vfq_core::state::MAX_ENROLLMENTS;
-use vfq_net::{Link, LinkStatus};
 use vfq_protocol::proofs::MissingReason;
 
 /// The period of the limit. An idle analyst saves the allowance of one period.
@@ -26,8 +20,6 @@ const REPETITION_PERIOD: Duration = Duration::from_secs(15);
 /// A charge covers the row proof of its scan for this much longer.
 const ROW_PROOF_PERIOD: Duration = Duration::from_secs(60);
 const MAX_RECENT_CHARGES: usize = 16_384;
-/// The refusals beyond its half that are kept for each coordinator, until another confirms them.
-const MAX_UNCONFIRMED_REQUESTS: usize = 1_024;
 
 /// An analyst, the owner's version and the digest of a scan.
 type ChargeKey = (MemberId, u64, Hash);
@@ -41,35 +33,21 @@ struct Charge {
 /// The generic cell rate algorithm, for each analyst.
 pub struct AnalystLimit {
     scans_per_minute: Option<u32>,
-    accounts: Mutex<Accounts>,
+    /// When each analyst's scans would end at the sustained rate.
+    charged_until: Mutex<BTreeMap<MemberId, Instant>>,
     recent_charges: Mutex<HashMap<ChargeKey, Charge>>,
-    link_statuses: Mutex<Vec<watch::Receiver<LinkStatus>>>,
-}
-
-#[derive(Default)]
-struct Accounts {
-    /// When each analyst's scans would end at the sustained rate: all, and one coordinator's.
-    charged_until: BTreeMap<(MemberId, Option<PublicKey>), Instant>,
-    /// The digests of each coordinator's latest requests beyond its half.
-    unconfirmed_requests: BTreeMap<PublicKey, VecDeque<Hash>>,
 }
 
 impl AnalystLimit {
     pub fn new(scans_per_minute: Option<u32>) -> Self {
-        let (accounts, recent_charges, link_statuses) = Default::default();
-        Self { scans_per_minute, accounts, recent_charges, link_statuses }
-    }
-
-    /// Sets the owner's `links`. While only one is connected, its coordinator has the whole limit.
-    pub fn set_links(&self, links: &[Link]) {
-        *self.link_statuses.lock() = links.iter().map(Link::watch_status).collect();
+        let (charged_until, recent_charges) = Default::default();
+        Self { scans_per_minute, charged_until, recent_charges }
     }
 
     /// Charges all of the `scans` of a row proof to `analyst`, or none. The proof of a contribution
     /// that has been charged is free. Each item is the digest of a scan.
     pub fn charge_row_proof(
         &self,
-        coordinator: PublicKey,
         analyst: MemberId,
         version: u64,
         scans: impl Iterator<Item = Hash>,
@@ -79,8 +57,7 @@ impl AnalystLimit {
         let now = Instant::now();
         let mut charges = self.lock_charges(now);
         keys.retain(|key| !charges.get(key).is_some_and(|old| old.covers_row_proof(now)));
-        self.charge_at(now, rate, (self.select_share(coordinator), analyst), &keys)
-            .ok_or(MissingReason::RateLimit)?;
+        self.charge_at(now, rate, analyst, keys.len() as u32).ok_or(MissingReason::RateLimit)?;
         // The request for a proof can precede the lane of its round.
         let expiry_time = now + REPETITION_PERIOD;
         let create_charge = |key| (key, Charge { expiry_time, rounds: SmallVec::new() });
@@ -92,7 +69,6 @@ impl AnalystLimit {
     /// exceed the limit. A repetition at the same `version` discloses nothing new, and is free.
     pub fn charge_lane(
         &self,
-        coordinator: PublicKey,
         round: RoundId,
         version: u64,
         scans: impl Iterator<Item = (MemberId, Hash)>,
@@ -102,21 +78,20 @@ impl AnalystLimit {
         keys.sort_unstable();
         let (now, mut limited_analysts) = (Instant::now(), Vec::new());
         let mut charges = self.lock_charges(now);
-        let share = self.select_share(coordinator);
         for keys in keys.chunk_by(|left, right| left.0 == right.0) {
             let (analyst, ..) = keys[0];
-            let (covered_keys, new_keys): (Vec<_>, Vec<_>) = (keys.iter().copied())
-                .partition(|key| charges.get(key).is_some_and(|old| old.covers_round(round, now)));
-            if self.charge_at(now, rate, (share, analyst), &new_keys).is_none() {
+            let (covered_keys, new_keys): (Vec<_>, Vec<_>) = (keys.iter())
+                .partition(|&key| charges.get(key).is_some_and(|old| old.covers_round(round, now)));
+            if self.charge_at(now, rate, analyst, new_keys.len() as u32).is_none() {
                 limited_analysts.push(analyst);
                 continue;
             }
             for key in covered_keys {
-                let charge = charges.get_mut(&key).filter(|old| !old.rounds.contains(&round));
+                let charge = charges.get_mut(key).filter(|old| !old.rounds.contains(&round));
                 charge.into_iter().for_each(|charge| charge.rounds.push(round));
             }
             let expiry_time = now + REPETITION_PERIOD;
-            let create_charge = |key| (key, Charge { expiry_time, rounds: [round][..].into() });
+            let create_charge = |&key| (key, Charge { expiry_time, rounds: [round][..].into() });
             charges.extend(new_keys.into_iter().map(create_charge));
         }
         limited_analysts
@@ -137,45 +112,13 @@ impl AnalystLimit {
         charges
     }
 
-    /// Returns `coordinator` if another could confirm its requests.
-    fn select_share(&self, coordinator: PublicKey) -> Option<PublicKey> {
-        let statuses = self.link_statuses.lock();
-        let connected = statuses.iter().filter(|status| *status.borrow() == LinkStatus::Connected);
-        (connected.count() > 1).then_some(coordinator)
-    }
-
-    /// Charges the scans with `keys` to `analyst`, and to the half of any `coordinator` unless it
-    /// confirms another's request.
-    fn charge_at(
-        &self,
-        now: Instant,
-        rate: u32,
-        (coordinator, analyst): (Option<PublicKey>, MemberId),
-        keys: &[ChargeKey],
-    ) -> Option<()> {
-        (u64::from(analyst.0) < MAX_ENROLLMENTS).then_some(())?;
-        let Accounts { charged_until, unconfirmed_requests } = &mut *self.accounts.lock();
-        let compute_end = |share, rate| {
-            let start = charged_until.get(&(analyst, share)).map_or(now, |&time| now.max(time));
-            let end = start + (PERIOD * keys.len() as u32).checked_div(rate)?;
-            (end <= now + PERIOD).then_some(end)
-        };
-        let end = compute_end(None, rate)?;
-        let digest = hash_value("vfq/charged-scans/v1", keys);
-        let is_confirmed = (unconfirmed_requests.iter())
-            .any(|(&other, digests)| Some(other) != coordinator && digests.contains(&digest));
-        if let Some(key) = coordinator.filter(|_| !is_confirmed) {
-            let Some(share_end) = compute_end(coordinator, rate.div_ceil(2)) else {
-                let digests = unconfirmed_requests.entry(key).or_default();
-                digests.truncate(MAX_UNCONFIRMED_REQUESTS - 1);
-                digests.push_front(digest);
-                return None;
-            };
-            charged_until.insert((analyst, coordinator), share_end);
-        }
-        unconfirmed_requests.values_mut().for_each(|digests| digests.retain(|it| *it != digest));
-        charged_until.insert((analyst, None), end);
-        Some(())
+    fn charge_at(&self, now: Instant, rate: u32, analyst: MemberId, scan_count: u32) -> Option<()> {
+        let is_enrollable = u64::from(analyst.0) < MAX_ENROLLMENTS;
+        let duration = (PERIOD * scan_count).checked_div(rate).filter(|_| is_enrollable)?;
+        let mut accounts = self.charged_until.lock();
+        let charged_until = accounts.entry(analyst).or_insert(now);
+        let end = now.max(*charged_until) + duration;
+        (end <= now + PERIOD).then(|| *charged_until = end)
     }
 }
 
@@ -194,15 +137,12 @@ impl Charge {
 mod tests {
     use super::*;
 
-    const COORDINATOR: PublicKey = PublicKey([0; 32]);
-    const KEY: ChargeKey = (MemberId(0), 0, Hash::ZERO);
-
     #[test]
     fn one_charge_covers_a_scan_in_three_rounds_at_one_version() {
         let limit = AnalystLimit::new(Some(1));
         let is_admitted = |(round, version, scan)| {
             let scans = [(MemberId(0), Hash([scan; 32]))].into_iter();
-            limit.charge_lane(COORDINATOR, RoundId(round), version, scans).is_empty()
+            limit.charge_lane(RoundId(round), version, scans).is_empty()
         };
         assert_eq!([(1, 7, 0), (1, 7, 0), (2, 7, 0)].map(is_admitted), [true; 3]);
         assert_eq!([(2, 8, 0), (2, 7, 1), (3, 7, 1)].map(is_admitted), [false; 3]);
@@ -214,14 +154,14 @@ mod tests {
         let limit = AnalystLimit::new(Some(1));
         let is_admitted = |(analyst, version, scan)| {
             let scans = [Hash([scan; 32])].into_iter();
-            limit.charge_row_proof(COORDINATOR, MemberId(analyst), version, scans).is_ok()
+            limit.charge_row_proof(MemberId(analyst), version, scans).is_ok()
         };
-        limit.charge_lane(COORDINATOR, RoundId(1), 7, [(MemberId(0), Hash([0; 32]))].into_iter());
+        limit.charge_lane(RoundId(1), 7, [(MemberId(0), Hash([0; 32]))].into_iter());
         assert_eq!([(0, 7, 0); 2].map(is_admitted), [true; 2]);
         assert_eq!([(0, 8, 0), (0, 7, 1)].map(is_admitted), [false; 2]);
         assert_eq!([(1, 7, 0), (1, 7, 0), (1, 7, 1)].map(is_admitted), [true, true, false]);
         let scans = [(MemberId(1), Hash([0; 32]))].into_iter();
-        assert_eq!(limit.charge_lane(COORDINATOR, RoundId(1), 7, scans), []);
+        assert_eq!(limit.charge_lane(RoundId(1), 7, scans), []);
     }
 
     #[test]
@@ -229,22 +169,10 @@ mod tests {
         let (limit, start) = (AnalystLimit::new(None), Instant::now());
         let count_admitted = |analyst, seconds| {
             let now = start + Duration::from_secs(seconds);
-            std::iter::from_fn(|| limit.charge_at(now, 30, (None, MemberId(analyst)), &[KEY]))
-                .count()
+            std::iter::from_fn(|| limit.charge_at(now, 30, MemberId(analyst), 1)).count()
         };
         assert_eq!([count_admitted(0, 0), count_admitted(1, 0)], [30, 30]);
         assert_eq!([count_admitted(0, 10), count_admitted(1, 3_600)], [5, 30]);
-        assert_eq!(limit.charge_at(start, 0, (None, MemberId(2)), &[KEY]), None);
-    }
-
-    #[test]
-    fn one_coordinator_has_half_of_the_limit_and_two_that_agree_have_all_of_it() {
-        let (limit, now) = (AnalystLimit::new(None), Instant::now());
-        let is_admitted = |(coordinator, scans): (u8, std::ops::Range<u8>)| {
-            let keys = Vec::from_iter(scans.map(|scan| (KEY.0, 0, Hash([scan; 32]))));
-            limit.charge_at(now, 10, (Some(PublicKey([coordinator; 32])), KEY.0), &keys).is_some()
-        };
-        let requests = [(0, 0..6), (0, 0..6), (1, 1..7), (2, 0..6), (0, 6..10), (1, 10..11)];
-        assert_eq!(requests.map(is_admitted), [false, false, false, true, true, false]);
+        assert_eq!(limit.charge_at(start, 0, MemberId(2), 1), None);
     }
 }

@@ -76,12 +76,8 @@ pub(crate) fn answer_lane(
     let charges = task.scans.iter().zip(results.list_leaves()).flat_map(|(scan, (digest, ..))| {
         scan.askers.iter().map(move |&(analyst, _)| (analyst, digest))
     });
-    let limited_analysts = service.analyst_limit.charge_lane(
-        *coordinator_key,
-        task.lane.round,
-        request.version,
-        charges,
-    );
+    let limited_analysts =
+        service.analyst_limit.charge_lane(task.lane.round, request.version, charges);
     let is_limited = |analyst: MemberId| limited_analysts.contains(&analyst);
     let mut refusals = SmallVec::<[Option<Refusal>; 64]>::new();
     let charges = certifies.then(|| {

@@ -194,12 +194,7 @@ impl RowProofService {
         }
         let slot = queue.request_slot(task.analyst, estimated_cost).ok_or(TaskReport::Busy)?;
         let charges = scans.iter().map(RowScan::compute_digest);
-        limits.analyst_limit.charge_row_proof(
-            coordinator_key,
-            task.analyst,
-            task.version,
-            charges,
-        )?;
+        limits.analyst_limit.charge_row_proof(task.analyst, task.version, charges)?;
         if let Some(cost) = cost {
             job.set_ticket(self.admission.add_job(task.analyst, cost));
         }

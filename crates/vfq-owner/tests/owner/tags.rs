@@ -142,9 +142,7 @@ async fn asker_above_its_rate_limit_gets_no_tag_and_the_signed_root_stays() {
     assert_eq!(reply[..Opening::SIGNATURE_BYTES], shared_reply[..Opening::SIGNATURE_BYTES]);
 }
 
-/// Lets coordinator 0 invent `scan_count` scans, and returns whether an analyst then gets its tag
-/// through coordinator 1.
-async fn is_answered_after_forged_tasks(network: &Network, scan_count: u32) -> bool {
+async fn wait_for_both_coordinators(network: &Network) {
     for index in 0..2 {
         let scan = group_by(&[SEX]);
         await_with_timeout(async {
@@ -157,6 +155,12 @@ async fn is_answered_after_forged_tasks(network: &Network, scan_count: u32) -> b
         })
         .await;
     }
+}
+
+/// Lets coordinator 0 invent `scan_count` scans, and returns whether an analyst then gets its tag
+/// through coordinator 1.
+async fn is_answered_after_forged_tasks(network: &Network, scan_count: u32) -> bool {
+    wait_for_both_coordinators(network).await;
     for index in 0..scan_count as usize {
         let scan = RowScan::new(
             Predicate::TRUE,
@@ -171,11 +175,28 @@ async fn is_answered_after_forged_tasks(network: &Network, scan_count: u32) -> b
 }
 
 #[tokio::test]
-async fn forged_tasks_leave_half_of_the_rate_limit_to_the_other_coordinators() {
+async fn analyst_has_its_whole_rate_limit_through_one_of_two_coordinators() {
     let mut network = Network::start();
     network.config.limits.analyst_scans_per_minute = Some(2);
     let _owner = network.start_loaded_owner(&generate_batches::<1>()).await;
-    assert!(is_answered_after_forged_tasks(&network, 3).await);
+    wait_for_both_coordinators(&network).await;
+    for (attribute, is_answered) in [(AGE, true), (SEX, true), (DAYS_SUPPLY, false)] {
+        let scan = group_by(&[attribute]);
+        let reply = request_reply_through(&network, &[0], MANIFEST, &scan, &[(2, 1)]).await;
+        let reply = reply.unwrap();
+        assert_eq!(decode_item(&reply).tags.iter().any(Option::is_some), is_answered);
+    }
+}
+
+/// An owner receives no signed request, so it cannot tell which scans an analyst has asked for.
+#[tokio::test]
+#[should_panic(expected = "known issue: a forged task uses up an analyst's rate limit")]
+async fn known_issue_forged_task_uses_up_no_limit_of_an_owner() {
+    let mut network = Network::start();
+    network.config.limits.analyst_scans_per_minute = Some(1);
+    let _owner = network.start_loaded_owner(&generate_batches::<1>()).await;
+    let is_answered = is_answered_after_forged_tasks(&network, 1).await;
+    assert!(is_answered, "known issue: a forged task uses up an analyst's rate limit");
 }
 
 /// An owner receives no signed request, and even its refusals cost bandwidth.
