@@ -74,8 +74,10 @@ impl Excuses {
         self.is_faulty(owner) || self.is_unreachable(owner)
     }
 
+    /// Returns whether one of the first two coordinators of `owner` is faulty. If both are correct,
+    /// their reports suffice, so a fault of the third excuses nothing.
     pub fn has_faulty_coordinator(&self, owner: OwnerId) -> bool {
-        let mut indexes = self.fixture.list_coordinators(owner.index()).into_iter();
+        let mut indexes = self.fixture.list_coordinators(owner.index()).into_iter().take(2);
         indexes.any(|index| self.is_path_faulty(index, owner) || self.is_censored(index))
     }
 
