@@ -105,6 +105,35 @@ def test_study_asks_again_for_what_a_replaced_certifier_key_has_attested(network
         assert study.result().startswith("2 of 2 tables are Certified")
 
 
+def test_study_asks_again_for_the_results_of_a_waived_period(network):
+    create_pinned_network(network, 100)
+    network.stop_processes("k0")
+
+    def has_all_results():
+        assert network.run_study([COUNT_SQL], "results", 2).returncode == 5
+        return (network.directory / "results/pending.vfq").exists()
+
+    assert poll_until(has_all_results, TIMEOUT_SECONDS)
+    network.run_steward("waive-period", "1")
+    network.start_servers("k0")
+    network.wait_until_ready("k0")
+    # The results expire only 60 s after their period.
+    assert require_study(network, [COUNT_SQL], 45).startswith("1 of 1 tables are Certified")
+
+
+def test_study_names_the_statement_that_an_owner_declines(network):
+    create_pinned_network(network, 100, certifier_count=0)
+    path = network.get_config("o1")
+    path.write_text(path.read_text().replace("max_dimensions = 5", "max_dimensions = 1"))
+    network.restart_server("o1")
+    declined_sql = "SELECT sex, payer, COUNT(*) FROM records GROUP BY sex, payer"
+    statements = [COUNT_SQL, BY_SEX_SQL, declined_sql, f"{COUNT_SQL} WHERE age > 3"]
+    result = network.run_study(statements, "results", TIMEOUT_SECONDS)
+    assert result.returncode == 3, describe_result(result)
+    assert f"statement 3 ({declined_sql}): " in result.stderr
+    assert "forbid the statement: 1;" in result.stderr
+
+
 def test_analyst_finalizes_a_file_after_its_key_rotation(network):
     network.create(certifier_count=3, period_seconds=3, analysts=["alice", "bob"])
     network.ingest_claims(500)

@@ -100,11 +100,12 @@ pub enum PinError {
     Pending { owners: BTreeMap<OwnerId, ReportedReason>, timeout: Duration },
     #[error(
         "an answer at a pin needs all of its owners, and the disclosure limits of these forbid the \
-         statement: {}; use coarser groups, or exclude them with a condition on owner_id. An owner \
-         also declines while it cannot write its query log",
+         statement: {}; use coarser groups, or exclude them with a condition on owner_id",
         describe_owners(.0)
     )]
     Declined(BTreeSet<OwnerId>),
+    #[error("statement {number} ({sql}): {}", Self::Declined(.owners.clone()))]
+    StatementDeclined { number: usize, sql: String, owners: BTreeSet<OwnerId> },
     #[error("refused: the pin cannot include these owners of the earlier answer: {}", describe_reasons(.0))]
     OwnersChanged(BTreeMap<OwnerId, ExclusionReason>),
 }
@@ -150,7 +151,11 @@ impl QueryError {
             | Self::Input(_) => ErrorKind::Usage,
             Self::Pin(PinError::Pending { .. }) => ErrorKind::Unavailable,
             Self::Refused { .. }
-            | Self::Pin(PinError::Declined(_) | PinError::OwnersChanged(_)) => ErrorKind::Refused,
+            | Self::Pin(
+                PinError::Declined(_)
+                | PinError::StatementDeclined { .. }
+                | PinError::OwnersChanged(_),
+            ) => ErrorKind::Refused,
             Self::Finalization(error) => error.kind(),
             Self::Pin(_) => ErrorKind::Usage,
             Self::InvalidAnswer(_)

@@ -25,6 +25,7 @@ use vfq_core::merkle::{Frontier, LogHasher};
 use vfq_core::round::{Lane, LaneId, ResultBlocks, Round, RoundId, RoundRequest, SubscriptionId};
 use vfq_core::state::StateDelta;
 use vfq_core::sync::{Nonce, PrefixProof, Receipt, SealedCheckpoint, StateUpdate, SyncScope};
+pub use vfq_replica::UnattestableOwners;
 use vfq_replica::{Rejection, Replica};
 
 use crate::certification::{
@@ -235,8 +236,9 @@ pub enum Response {
     LogCopy(Bytes),
     /// The result of a certifier.
     Certifier(CertifierResponse),
-    /// Logged attestations with their proofs.
-    Attestations(Box<AttestationProofs>),
+    /// Logged attestations with their proofs, and the unproved result of
+    /// [`Replica::find_unattestable_owners`].
+    Attestations(Box<AttestationProofs>, UnattestableOwners),
     /// The whole state of a pin, in the requested scope.
     PinnedState(Box<StateDelta>),
     /// The leader's answer to [`Request::QueueScans`].

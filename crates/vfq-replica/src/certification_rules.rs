@@ -28,6 +28,9 @@ use crate::{Admission, Rejection, Replica};
 /// The latest attestations of each certifier that [`Replica::find_attestations`] knows.
 const INDEXED_ATTESTATION_COUNT: usize = 8_192;
 
+/// For some periods, the rounds and the owners whose results in those can no longer be Certified.
+pub type UnattestableOwners = Vec<(RangeInclusive<RoundId>, OwnerSet)>;
+
 type AttestationIndex = VecDeque<(RangeInclusive<RoundId>, u64)>;
 
 /// Which owners must certify which periods.
@@ -161,6 +164,31 @@ impl Replica {
             found.map(|&(_, index)| index).collect()
         };
         self.ledger.indexes.values().map(find_indexes).collect()
+    }
+
+    /// Returns the owners that lack attestations in the periods of `rounds` and will get no more,
+    /// unlike their new results. Either that period is waived and the current one is not, or some of
+    /// the certifiers whose attestations completed it are no longer theirs.
+    pub fn find_unattestable_owners(&self, rounds: &[RoundId]) -> UnattestableOwners {
+        let catalog = self.catalog();
+        let is_unattestable = |number, period: &Period, owner| {
+            let count_current = || {
+                let certifiers = catalog.select_certifiers(owner);
+                let attested = certifiers.iter().filter_map(|id| period.attested.get(id));
+                attested.filter(|owners| owners.contains(owner)).count()
+            };
+            (self.is_waived(number, owner)
+                || period.count_attestations(owner) >= REQUIRED_ATTESTATION_COUNT)
+                && !self.is_waived(catalog.get_period(), owner)
+                && count_current() < REQUIRED_ATTESTATION_COUNT
+        };
+        let periods = (self.ledger.periods.iter())
+            .filter(|(_, period)| rounds.iter().any(|round| period.rounds.contains(round)));
+        let found = periods.map(|(&number, period)| {
+            let owners = period.owners.iter().filter(|&it| is_unattestable(number, period, it));
+            (period.rounds.clone(), owners.collect())
+        });
+        found.collect()
     }
 
     /// Returns the time from the end of a period to its deadline.

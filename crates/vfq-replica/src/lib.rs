@@ -51,7 +51,7 @@ use self::round_rules::{OpenRounds, require_rounds};
 
 pub use self::authentication::{authenticate_write, verify_evidence, verify_fraud_proof};
 pub use self::catalog_rules::MAX_ATTRIBUTES;
-pub use self::certification_rules::MAX_REPORT_BYTES;
+pub use self::certification_rules::{MAX_REPORT_BYTES, UnattestableOwners};
 pub use self::enrollment_rules::MAX_ADDRESS_BYTES;
 pub use self::error::{Rejection, ReplayError};
 pub use self::owner_rules::MAX_ATTRIBUTES_PER_AUTHOR;

@@ -14,6 +14,7 @@ use vfq_core::keys::PublicKey;
 use vfq_core::round::RoundId;
 use vfq_core::state::{Catalog, OwnerStatus, Principal};
 use vfq_files::FileError;
+use vfq_protocol::UnattestableOwners;
 use vfq_protocol::certification::MAX_ATTESTED_ROUNDS;
 use vfq_verify::answer::logged::{Certification, CountedEntry, LoggedAnswer};
 use vfq_verify::answer::{Finality, ReportedReason, list_overdue_owners};
@@ -48,6 +49,8 @@ struct Search<'a> {
     certification: Certification,
     /// The rounds of the last request that was answered, ascending.
     asked_rounds: Vec<RoundId>,
+    /// The claims of each coordinator that has answered it.
+    claims: Vec<UnattestableOwners>,
 }
 
 impl Session {
@@ -230,6 +233,7 @@ impl<'a> Search<'a> {
             attestations: Vec::new(),
             other_attestations: Vec::new(),
             asked_rounds: Vec::new(),
+            claims: Vec::new(),
             round_clocks,
             certification: Certification::assess(catalog, &[], entries),
             is_pinned: logged.pin.is_some(),
@@ -266,7 +270,7 @@ impl<'a> Search<'a> {
                         "no coordinator lists attestations".into(),
                     ));
                 }
-                replies.into_iter().for_each(|reply| self.add_reply(reply));
+                self.add_replies(replies);
                 self.asked_rounds = rounds;
                 // The attestations may have revealed that further rounds fit into a request.
                 if !is_last && self.select_rounds().iter().any(|round| !self.has_asked(*round)) {
@@ -277,7 +281,7 @@ impl<'a> Search<'a> {
             } else {
                 match session.ask_coordinators("no attestations", request).await {
                     Ok(reply) => {
-                        self.add_reply(reply);
+                        self.add_replies(vec![reply]);
                         self.asked_rounds = rounds;
                     }
                     Err(error) if error.kind() == ErrorKind::Unavailable => {
@@ -294,6 +298,15 @@ impl<'a> Search<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Adds all `replies` to one request.
+    fn add_replies(&mut self, replies: Vec<(Attestations, UnattestableOwners)>) {
+        self.claims.clear();
+        for (attestations, claim) in replies {
+            self.add_reply(attestations);
+            self.claims.push(claim);
+        }
     }
 
     fn add_reply(&mut self, (checkpoint, attestations, others): Attestations) {
@@ -334,8 +347,8 @@ impl<'a> Search<'a> {
         let (overdue, catalog) = (list_overdue_owners(latest), latest.catalog());
         let period_ms = catalog.limits().period_ms.max(1);
         // Fallbacks make up for a key that is newer than the answer, but not for a replaced one.
-        let has_replaced_keys = !self.other_attestations.is_empty()
-            && list_certifier_keys(catalog) == list_certifier_keys(self.catalog);
+        let has_current_keys = list_certifier_keys(catalog) == list_certifier_keys(self.catalog);
+        let has_replaced_keys = has_current_keys && !self.other_attestations.is_empty();
         let mut results = BTreeSet::new();
         for CountedEntry { entry, index, owners } in self.entries {
             let round = entry.lane.round;
@@ -344,7 +357,8 @@ impl<'a> Search<'a> {
             let end_ms = (clock_ms / period_ms + 1) * period_ms;
             let is_expired =
                 catalog.clock_ms() >= end_ms + 2 * compute_deadline_delay_ms(period_ms);
-            if !(is_expired || has_replaced_keys) || !self.has_asked(round) {
+            let is_claimed = |owner| has_current_keys && has_majority(&self.claims, round, owner);
+            if !self.has_asked(round) {
                 continue;
             }
             let list_signers = |attestations: &[LoggedAttestation], owner| {
@@ -355,6 +369,10 @@ impl<'a> Search<'a> {
             };
             let uncertified = owners.intersection(&self.certification.uncertified);
             let lost = uncertified.filter(|&&owner| {
+                let is_final = is_expired || is_claimed(owner);
+                if !(is_final || has_replaced_keys) {
+                    return false;
+                }
                 let mut signers = list_signers(&self.attestations, owner);
                 let all_count =
                     signers.union(&list_signers(&self.other_attestations, owner)).count();
@@ -362,7 +380,7 @@ impl<'a> Search<'a> {
                 signers.retain(|signer| certifiers.contains(signer));
                 !overdue.contains(&owner)
                     && signers.len() < REQUIRED_ATTESTATION_COUNT
-                    && (is_expired || all_count >= REQUIRED_ATTESTATION_COUNT)
+                    && (is_final || all_count >= REQUIRED_ATTESTATION_COUNT)
             });
             results.extend(lost.map(|&owner| (*index, owner)));
         }
@@ -381,6 +399,15 @@ impl<'a> Search<'a> {
         };
         *has_final_exception || self.session.get_recent_state().await.is_ok_and(are_settled)
     }
+}
+
+/// Returns whether most `claims` list `owner` in `round`. They have no proof, and one coordinator
+/// must not be able to make a study discard its results.
+fn has_majority(claims: &[UnattestableOwners], round: RoundId, owner: OwnerId) -> bool {
+    let agreeing = claims.iter().filter(|claim| {
+        claim.iter().any(|(rounds, owners)| rounds.contains(&round) && owners.contains(owner))
+    });
+    2 * agreeing.count() > claims.len()
 }
 
 /// Marks the groups of `logged` that are pending in `answer`, and excludes `uncertified` from them.
@@ -417,6 +444,17 @@ pub(super) fn compute_default_timeout(period_ms: u64, age_ms: u64) -> Duration {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn claim_of_an_unattestable_result_needs_most_replies() {
+        let claim = vec![(RoundId(5)..=RoundId(9), [OwnerId(1)].into_iter().collect())];
+        let claims = [claim.clone(), Vec::new(), claim];
+        let is_accepted = |(count, round, owner): (usize, _, _)| {
+            has_majority(&claims[..count], RoundId(round), OwnerId(owner))
+        };
+        assert_eq!([(1, 5, 1), (3, 9, 1)].map(is_accepted), [true; 2]);
+        assert_eq!([(0, 5, 1), (2, 5, 1), (3, 10, 1), (3, 5, 2)].map(is_accepted), [false; 4]);
+    }
 
     #[test]
     fn default_timeout_lasts_until_the_deadline_of_an_answer_at_the_start_of_its_period() {

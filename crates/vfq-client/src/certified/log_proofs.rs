@@ -12,7 +12,7 @@ use vfq_core::state::Catalog;
 use vfq_core::sync::PrefixProof;
 use vfq_net::{Link, LinkError};
 use vfq_protocol::certification::AttestationRequest;
-use vfq_protocol::{Request, Response};
+use vfq_protocol::{Request, Response, UnattestableOwners};
 use vfq_verify::VerifiedCheckpoint;
 use vfq_verify::answer::logged::{LoggedAnswer, verify_attestation};
 
@@ -46,16 +46,17 @@ impl Session {
     }
 
     /// Asks one coordinator for the attestations of `rounds` by the certifiers of `catalog`, under a
-    /// checkpoint of at least `known_size`.
+    /// checkpoint of at least `known_size`. Also returns the owners that it claims will get no more.
     pub(super) async fn request_attestations(
         &self,
         link: Link,
         catalog: &Catalog,
         rounds: &[RoundId],
         known_size: u64,
-    ) -> Result<Attestations, QueryError> {
+    ) -> Result<(Attestations, UnattestableOwners), QueryError> {
         let request = AttestationRequest { rounds: rounds.to_vec(), known_sizes: vec![known_size] };
-        let Response::Attestations(proofs) = link.call(Request::GetAttestations(request)).await?
+        let Response::Attestations(proofs, unattestable) =
+            link.call(Request::GetAttestations(request)).await?
         else {
             return Err(LinkError::UnexpectedResponse.into());
         };
@@ -70,7 +71,7 @@ impl Session {
             let entry = Entry::Write(Write::Attest(attestation.clone().into()));
             checkpoint.verify_entry(&entry, *index, inclusion_proof).is_ok()
         });
-        Ok((checkpoint, valid, others))
+        Ok(((checkpoint, valid, others), unattestable))
     }
 
     pub(super) async fn ask_coordinators<T, F: Future<Output = Result<T, QueryError>>>(

@@ -69,8 +69,8 @@ pub enum FinalizationError {
     )]
     Exception(BTreeSet<u64>),
     #[error(
-        "repeat the query: the period of these owners' results has expired, or a certifier's key has \
-         been replaced since it attested them, so the answer is still pending: {}",
+        "repeat the query: the period of these owners' results has expired or is waived, or their \
+         certifiers or those certifiers' keys have changed, so the answer is still pending: {}",
         describe_owners(BTreeSet::from_iter(.0.iter().map(|(_, owner)| owner)))
     )]
     Unattestable(BTreeSet<(u64, OwnerId)>),

@@ -22,7 +22,7 @@ use super::study_progress::{
 };
 use super::{FinalizationError, convert_error};
 use crate::query::QueryPlan;
-use crate::{Answer, Progress, QueryError, QueryOptions, Session};
+use crate::{Answer, PinError, Progress, QueryError, QueryOptions, Session};
 
 /// The progress file is rewritten once the queries since have taken this multiple of its last write,
 const WRITE_INTERVAL_FACTOR: u32 = 4;
@@ -153,8 +153,12 @@ impl Session {
             let batch = progress.batches.get_mut(&start).expect("each query has a batch");
             match result {
                 Ok(accepted) => batch.accepted = Some(accepted),
-                Err(error) if batch.statement_count > 1 && is_too_large(&error) => {
+                Err(error) if batch.statement_count > 1 && is_divisible(&error) => {
                     queue.extend([start, progress.divide_batch(start)]);
+                }
+                Err(QueryError::Pin(PinError::Declined(owners))) => {
+                    let (number, sql) = (start + 1, study.statements[start].trim().to_owned());
+                    return Err(PinError::StatementDeclined { number, sql, owners }.into());
                 }
                 Err(QueryError::Unproved(owners))
                     if batch.results.lock().contradicted_owners.insert(owners[0].0) =>
@@ -303,10 +307,12 @@ fn is_transient(error: &QueryError) -> bool {
     error.kind() == crate::ErrorKind::Unavailable
 }
 
-fn is_too_large(error: &QueryError) -> bool {
+/// Returns whether halving a batch avoids `error`, or leads to the statement that causes it.
+fn is_divisible(error: &QueryError) -> bool {
     matches!(
         error,
         QueryError::SizeLimit(_)
+            | QueryError::Pin(PinError::Declined(_))
             | QueryError::Planning(PlanningError::TooLarge { .. })
             | QueryError::InvalidRequest(AnswerError::TooManyScans)
     )

@@ -175,9 +175,13 @@ async fn get_attestations(
     let guard = lock.lock_owned().await;
     let log = driver.get_latest_log().ok_or_else(build_out_of_service_error)?;
     let archive = log.archive.clone();
-    let prove = move |archive: &_| (prove_attestations(&log, archive, &request), &guard).0;
-    let proofs = archive.run_read(prove).await;
-    Ok(Response::Attestations(proofs.map_err(|_| build_out_of_service_error())??.into()))
+    let build_response = move |archive: &_| {
+        let _guard = &guard;
+        let proofs = prove_attestations(&log, archive, &request)?;
+        let unattestable = log.sealed.state.find_unattestable_owners(&request.rounds);
+        Ok(Response::Attestations(proofs.into(), unattestable))
+    };
+    archive.run_read(build_response).await.map_err(|_| build_out_of_service_error())?
 }
 
 /// Queues `write` before it returns, so the writes of one connection are applied in order.

@@ -121,6 +121,35 @@ impl TestRegistry {
 }
 
 #[test]
+fn results_are_unattestable_after_a_waiver_or_a_change_of_their_certifiers() {
+    let mut registry = TestRegistry::with_certifiers(5);
+    let (period, round) = registry.log_period();
+    let list_unattestable = |registry: &TestRegistry| {
+        let [(rounds, owners)] = &registry.state().find_unattestable_owners(&[round])[..] else {
+            panic!("round {round:?} has one period");
+        };
+        assert!(rounds.contains(&round));
+        owners.clone()
+    };
+    registry.attest(0..3, period, build_set(2..OWNER_COUNT));
+    registry.waive(build_set([0, 2]), period + 1);
+    assert_eq!(list_unattestable(&registry), build_set([]), "a new result is waived too");
+    registry.advance_clock(PERIOD_MS);
+    assert_eq!(list_unattestable(&registry), build_set([0]));
+
+    for index in 5..8 {
+        let enrollment = registry.sign_as_steward(build_enrollment(index));
+        registry.submit(&Write::EnrollMember(enrollment)).unwrap();
+    }
+    let displaced = build_set((2..OWNER_COUNT).filter(|&owner| {
+        let certifiers = registry.state().catalog().select_certifiers(OwnerId(owner));
+        (0..3).any(|index| !certifiers.contains(&MemberId(FIRST_CERTIFIER + index)))
+    }));
+    assert!(!displaced.is_empty());
+    assert_eq!(list_unattestable(&registry), displaced.union(&build_set([0])));
+}
+
+#[test]
 fn owner_is_overdue_from_the_deadline_until_it_catches_up_is_waived_or_is_reset() {
     assert_overdue_until_settled(FormatVersion::V4, 0);
     assert_overdue_until_settled(FormatVersion::V5, 5);

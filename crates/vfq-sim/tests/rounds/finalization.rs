@@ -20,7 +20,7 @@ impl FaultHook for OmitAttestations {
     }
 
     fn alter_response(&self, response: &mut Response) {
-        if let Response::Attestations(proofs) = response {
+        if let Response::Attestations(proofs, _) = response {
             proofs.attestations.truncate(2);
         }
     }
