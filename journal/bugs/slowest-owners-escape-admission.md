@@ -12,7 +12,8 @@ The simulation shows the same exclusions with 3 slow owners of 40.
 an eighth of them, and at least two.
 
 The first version limited any lag above 1.5 s. A model tester showed that two of 40 owners with a round trip of 1.8 s then got half of all statements refused.
+So did two that shared 100 kbit/s, and two dishonest ones could have done that to 4,000. A limit now also needs three late owners, and 1% of the lane's.
 
 **Tests.** `overload_of_a_tenth_of_the_owners_is_refused` and `distant_owners_cause_no_refusal`.
 
-**Cost.** A few overloaded owners now get queries refused that do not ask them. Overloaded owners that all have the same primary coordinator still cause no refusal.
+**Cost.** A few overloaded owners now get queries refused that do not ask them. A hundredth of the owners can do that on purpose. Fewer overloaded owners cause no refusal, and are awaited or excluded as before.

@@ -16,6 +16,10 @@ const MIN_LAG: Duration = Duration::from_millis(750);
 const MAX_LAG_GROWTH: Duration = Duration::from_millis(750);
 /// The time for which such an entry limits the load.
 const REPORT_LIFETIME: Duration = Duration::from_secs(1);
+/// Owners can delay their replies, or have a link that is too slow for any load. So a limit needs one in
+/// this many of a lane's owners to be late, and at least [`MIN_LATE_OWNERS`].
+const LATE_OWNER_DIVISOR: usize = 100;
+const MIN_LATE_OWNERS: usize = 3;
 /// A coordinator can delay its entries. So a limit needs one in this many of them, and at least two.
 const QUORUM_DIVISOR: usize = 8;
 
@@ -25,6 +29,8 @@ pub(super) struct Stragglers {
     lanes: VecDeque<FinishedLane>,
     /// Each coordinator that has had an entry.
     coordinators: BTreeMap<MemberId, LateEntries>,
+    /// Until this time, enough owners count as late for a limit.
+    late_owners_expiry: Duration,
 }
 
 #[derive(Default)]
@@ -41,13 +47,28 @@ struct FinishedLane {
     end_time: Duration,
     total_cost_us: u64,
     logged_count: usize,
+    /// The owners that late entries have added.
+    late_count: usize,
 }
 
 impl Stragglers {
-    /// Records that the lane of `round`, which started with `total_cost_us` in flight, has left the window.
-    pub fn add_lane(&mut self, round: RoundId, total_cost_us: u64, now: Duration) {
+    /// Records that the lane of `round`, which started with `total_cost_us` in flight, has left the
+    /// window with `logged_count` owners.
+    pub fn add_lane(
+        &mut self,
+        round: RoundId,
+        total_cost_us: u64,
+        logged_count: usize,
+        now: Duration,
+    ) {
         while self.lanes.pop_front_if(|lane| lane.end_time + ROUND_LIFETIME < now).is_some() {}
-        self.lanes.push_back(FinishedLane { round, end_time: now, total_cost_us, logged_count: 0 });
+        self.lanes.push_back(FinishedLane {
+            round,
+            end_time: now,
+            total_cost_us,
+            logged_count,
+            late_count: 0,
+        });
     }
 
     /// Records an entry of `coordinator`, after which the lane of `round` has `logged_count` owners.
@@ -61,7 +82,13 @@ impl Stragglers {
         let entries = self.coordinators.entry(coordinator).or_default();
         let Some(lane) = self.lanes.iter_mut().rfind(|lane| lane.round == round) else { return };
         let lag = now - lane.end_time;
-        if std::mem::replace(&mut lane.logged_count, logged_count) < logged_count && lag > MIN_LAG {
+        let added_count =
+            logged_count.saturating_sub(std::mem::replace(&mut lane.logged_count, logged_count));
+        if added_count > 0 && lag > MIN_LAG {
+            lane.late_count += added_count;
+            if lane.late_count >= (logged_count / LATE_OWNER_DIVISOR).max(MIN_LATE_OWNERS) {
+                self.late_owners_expiry = now + REPORT_LIFETIME;
+            }
             entries.min_lag = if now < entries.expiry { entries.min_lag.min(lag) } else { lag };
             entries.expiry = now + ROUND_LIFETIME;
             let factor = (entries.min_lag + MAX_LAG_GROWTH).div_duration_f64(lag);
@@ -73,6 +100,9 @@ impl Stragglers {
 
     /// Returns the least cost in flight that a quorum of the coordinators does not exceed.
     pub fn find_limit_us(&self, now: Duration) -> Option<f64> {
+        if now >= self.late_owners_expiry {
+            return None;
+        }
         let limits = self.coordinators.values().map(|it| it.limit).filter(|&(_, end)| now < end);
         let mut costs_us = Vec::from_iter(limits.map(|(cost_us, _)| cost_us));
         costs_us.sort_by(f64::total_cmp);
@@ -87,7 +117,7 @@ mod tests {
     /// Returns the limit after entries with these coordinators, logged counts and lags in ms.
     fn compute_limit_us(entries: &[(u32, usize, u64)]) -> Option<f64> {
         let (mut stragglers, mut now) = (Stragglers::default(), Duration::ZERO);
-        stragglers.add_lane(RoundId(0), 1_000, now);
+        stragglers.add_lane(RoundId(0), 1_000, 89, now);
         for &(coordinator, logged_count, lag_ms) in entries {
             now = Duration::from_millis(lag_ms);
             stragglers.record_entry(RoundId(0), MemberId(coordinator), logged_count, now);
@@ -103,5 +133,22 @@ mod tests {
         assert_eq!(compute_limit_us(&entries[..3]), None);
         assert_eq!(compute_limit_us(&entries[2..]), None);
         assert_eq!(compute_limit_us(&[&entries[..3], &[(1, 92, 4_000)]].concat()), None);
+    }
+
+    #[test]
+    fn two_owners_or_less_than_a_hundredth_do_not_limit_the_load() {
+        for (timely_count, late_count, is_limited) in
+            [(38, 2, false), (3_900, 30, false), (3_900, 40, true)]
+        {
+            let mut stragglers = Stragglers::default();
+            for (round, lag) in (0..).map(RoundId).zip([2 * MIN_LAG, 4 * MIN_LAG]) {
+                stragglers.add_lane(round, 1_000, timely_count, Duration::ZERO);
+                for coordinator in 0..2 {
+                    let logged_count = timely_count + late_count - 1 + coordinator as usize;
+                    stragglers.record_entry(round, MemberId(coordinator), logged_count, lag);
+                }
+            }
+            assert_eq!(stragglers.find_limit_us(4 * MIN_LAG).is_some(), is_limited, "{late_count}");
+        }
     }
 }

@@ -287,7 +287,13 @@ impl Window {
         if !lane.load.is_broad {
             return;
         }
-        self.stragglers.add_lane(lane.round, lane.total_cost_us, end_time + idle_time);
+        let logged_count = (lane.logged_share * lane.load.asked_count as f64).round() as usize;
+        self.stragglers.add_lane(
+            lane.round,
+            lane.total_cost_us,
+            logged_count,
+            end_time + idle_time,
+        );
         // Owners answer in order, so the earlier lanes are no longer a load.
         self.lanes.drain(..index);
         let latency = (end_time - lane.start_time).max(Duration::from_millis(1));
