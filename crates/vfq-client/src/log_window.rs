@@ -46,10 +46,11 @@ impl LogWindow {
     ) -> Operation<'_> {
         let mut follower = self.follower.lock();
         follower.operation_count += 1;
-        let peers = table.get_enrolled_peers().iter().filter(|peer| peer.is_healthy());
+        let (peers, rng) = (table.get_enrolled_peers().iter(), &mut rand::rng());
         if follower.operation_count > 1
             && follower.task.as_ref().is_none_or(AbortOnDropHandle::is_finished)
-            && let Some(peer) = peers.choose(&mut rand::rng())
+            // A slow moment of this machine can demote every coordinator.
+ && let Some(peer) = peers.clone().filter(|peer| peer.is_healthy()).choose(rng).or_else(|| peers.choose(rng))
         {
             let task = follow_log(peer.link.clone(), self.window.clone(), stats.clone());
             follower.task = Some(AbortOnDropHandle::new(tokio::spawn(task)));
