@@ -169,3 +169,14 @@ With 30 to 100 patient statements a second beside 270 others, those machines wer
 ## Fourteenth question
 
 Does that hold with 4,000 owners and enough generators, and what does a third coordinator for each owner cost the main job? The 82 machines and eight more generators switch between two and three under the same load.
+
+**Answer.** Three coordinators [cost nothing](../docs/benchmarks.md#three-coordinators-for-each-owner), and were faster in all three pairs. I do not know why: each run with two followed a switch, as did two of those with three.
+Overload on commit `6ca52a50`, while owners proved certificates, showed that [the slowest owners escape admission](bugs/slowest-owners-escape-admission.md). So the generators were not the only cause.
+Two further runs were lost, because I gave the cluster back before I saw that their files had exceeded the limit of a transfer.
+
+## Fifteenth question
+
+Does the limit for late owners end those failures, and cause no refusal at peak load? The same layout runs commit `20d6e9bd`. I wrote this question down after the run.
+
+**Answer.** [Nothing failed](../docs/benchmarks.md#overload), and the leader refused nothing at peak load. But the machines were others and no certificates were being proved, so the owners had more time.
+The run does not show what the limit gains by itself. Only the simulation does. These clusters used 350 core-hours.

@@ -13,3 +13,5 @@
 - **Cost:** Each row's first field is classified. A file of one record with such an identifier needs `--footer-lines 0`.
 - **Tests:** `refuses_a_trailer_with_valid_values_until_it_is_declared`, `refuses_a_trailer_at_the_end_of_each_concatenated_file`, `records_may_have_the_tag_of_a_trailer`,
   `known_issue_footer_that_looks_like_a_record_is_not_stored`.
+
+An exception for a tag with the lengths of the previous row's field stored `TRL` after `DTL` rows, which is the usual layout. A model tester found that, and the exception is deleted.

@@ -7,12 +7,10 @@ const TAG_WORDS: [&str; 5] = ["TRL", "TRLR", "TRAILER", "FOOTER", "EOF"];
 /// A word with more digits is an identifier.
 const MAX_DIGIT_COUNT: usize = 2;
 
-/// A row's first field, if it consists of capitals and up to [`MAX_DIGIT_COUNT`] digits.
+/// A row's first field, if it consists of a tag's word and up to [`MAX_DIGIT_COUNT`] digits.
 #[derive(Clone, Copy)]
 pub(crate) struct LeadingCode {
-    /// The number of capitals, and that of digits.
-    lengths: [u8; 2],
-    /// The bit of its capitals' index in [`TAG_WORDS`], or 0.
+    /// The bit of its capitals' index in [`TAG_WORDS`].
     word_bit: u8,
 }
 
@@ -25,11 +23,8 @@ impl LeadingCode {
         if digits.len() > MAX_DIGIT_COUNT || !digits.iter().all(u8::is_ascii_digit) {
             return None;
         }
-        let index = TAG_WORDS.iter().position(|tag| tag.as_bytes() == word);
-        Some(Self {
-            lengths: [word.len().try_into().ok()?, digits.len() as u8],
-            word_bit: index.map_or(0, |index| 1 << index),
-        })
+        let index = TAG_WORDS.iter().position(|tag| tag.as_bytes() == word)?;
+        Some(Self { word_bit: 1 << index })
     }
 }
 
@@ -38,17 +33,14 @@ impl LeadingCode {
 pub(crate) struct TrailerFinder {
     /// The union of the rows' `word_bit`.
     word_bits: u8,
-    last_lengths: Option<[u8; 2]>,
-    /// The latest row, if it has a tag that is unlike the first fields of the records: no earlier
-    /// one has its word, and the previous one has other lengths.
+    /// The latest row, if it has a tag whose word no earlier row has.
     pub trailer_position: Option<Position>,
 }
 
 impl TrailerFinder {
     pub fn add_row(&mut self, position: Position, code: Option<LeadingCode>) {
-        let (word_bit, lengths) = (code.map_or(0, |it| it.word_bit), code.map(|it| it.lengths));
-        let is_trailer = word_bit & !self.word_bits != 0 && lengths != self.last_lengths;
-        self.trailer_position = is_trailer.then_some(position);
-        (self.word_bits, self.last_lengths) = (self.word_bits | word_bit, lengths);
+        let word_bit = code.map_or(0, |it| it.word_bit);
+        self.trailer_position = (word_bit & !self.word_bits != 0).then_some(position);
+        self.word_bits |= word_bit;
     }
 }

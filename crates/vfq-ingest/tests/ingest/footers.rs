@@ -145,6 +145,9 @@ fn refuses_a_trailer_with_valid_values_until_it_is_declared() {
             }
         }
     }
+    for claims in ["DTL,02,10 DTL,02,20 TRL,05,2", "DTL01,02,10 TRL01,05,1", "CLM,02,10 EOF,05,1"] {
+        assert_error(format_claims(claims), &["like a trailer"]);
+    }
     let input = format_claims("K1,02,10 K2,02,20 TRL01,05,2");
     assert_eq!(load_values(&input, "--footer-pattern ^TRL").unwrap().len(), 2);
 }
@@ -169,7 +172,6 @@ fn records_may_have_the_tag_of_a_trailer() {
         "QZX4B7AB,02,10 FTR7Q2ZX,05,2",
         "K1,02,10 TRL7Q2ZX,05,2",
         "K1,02,10 TRL0001,05,2",
-        "ABC17,02,10 TRL01,05,2",
         "TRL9,02,10 TRL10,05,2",
         "TRL,02,10 NY,02,20 TRL,05,2",
         "K1,02,10 TRL01,02,20 TRL02,05,2",
