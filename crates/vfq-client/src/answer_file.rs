@@ -131,13 +131,8 @@ pub fn verify_limited_file(
             let author =
                 find_author(author_state.transpose()?.as_ref().unwrap_or(&state), &file.author)?;
             let state = state.select_saved_pin(trust, file.pin.as_ref()).map_err(report_invalid)?;
-            let has_earlier_mask =
-                file.min_cell_count > Some(1) && !has_version(&content, &LOGGED_ANSWER_FORMAT);
-            let parse_query = |sql: &str, schema: &[_]| {
-                parse_logged_query(sql, schema).map(|query| Query { has_earlier_mask, ..query })
-            };
             let (verified, _) = file
-                .verify(trust, &state, &parse_query, &mut verify_proofs, budget)
+                .verify(trust, &state, &parse_logged_query, &mut verify_proofs, budget)
                 .map_err(report_invalid)?;
             (min_cell_count, logged) = (file.min_cell_count, Some(Arc::new(file)));
             return Ok((verified, Some(author)));
@@ -215,9 +210,10 @@ impl SavedAnswer {
 fn decode_logged_file(content: &[u8], trust: &Trust) -> Result<LoggedAnswer, QueryError> {
     let earlier = FileFormat { version: 1, ..LOGGED_ANSWER_FORMAT };
     if has_version(content, &earlier) {
-        return Ok(
-            decode_file(earlier, content, trust, |it: &LoggedAnswer<(), ()>| it.author)?.into()
-        );
+        return Ok(decode_file(earlier, content, trust, |it: &LoggedAnswer<(), (), ()>| {
+            it.author
+        })?
+        .into());
     }
     decode_file(LOGGED_ANSWER_FORMAT, content, trust, |it: &LoggedAnswer| it.author)
 }

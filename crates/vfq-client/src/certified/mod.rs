@@ -134,6 +134,7 @@ impl Session {
             },
             row_proofs: Default::default(),
             author_state: None,
+            has_earlier_mask: false,
         };
         self.prove_prefixes(&mut logged, &checkpoint).await?;
         Ok(logged)

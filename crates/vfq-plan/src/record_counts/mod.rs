@@ -40,6 +40,8 @@ pub(super) struct Trace {
     pub reads_key: bool,
     /// Whether the value is a count of records or patients, or an outer sum of those.
     is_count: bool,
+    /// Whether the value is computed from an aggregate that is 0, like `1 - rate` if `rate` is 0.
+    has_zero_operand: bool,
     /// The least [`TermTraces::count_test`] of the conditions that have decided the value, and the
     /// least count of its formulas that have no [`Form`].
     pub test_count: u64,
@@ -58,8 +60,15 @@ impl Trace {
             is_formula: false,
             reads_key: false,
             is_count: false,
+            has_zero_operand: false,
             test_count: 0,
         }
+    }
+
+    /// Returns whether `cell`, which has this trace, is an aggregate that is 0 or is computed from one.
+    fn reads_zero(&self, cell: &Cell) -> bool {
+        self.signature.form != Form::Constant
+            && (self.has_zero_operand || cell.to_float() == Some(0.0))
     }
 
     /// Returns the count of what a comparison with other values reveals.
@@ -136,6 +145,10 @@ pub(super) trait TermTraces {
         let mut sources = merge_sources(&operands);
         let mut is_constant =
             operands.iter().all(|&term| get_signature(term).form == Form::Constant);
+        let reads_zero = |&term: &Term| {
+            self.get_trace(term).is_some_and(|trace| trace.reads_zero(&self.get_cell(term)))
+        };
+        let mut has_zero_operand = operands.iter().any(reads_zero);
         let mut signature = None;
         let product = match *operation {
             Operation::Cast(operand, _) | Operation::RoundToSingle(operand) => {
@@ -166,6 +179,7 @@ pub(super) trait TermTraces {
                 operands.extend(branch.map(|branch| branch.1));
                 reads_key = branch.is_some_and(|branch| self.reads_key(branch.1));
                 sources = merge_sources(&Vec::from_iter(branch.map(|branch| branch.1)));
+                has_zero_operand = branch.is_some_and(|branch| reads_zero(&branch.1));
                 signature = branch.map(|branch| get_signature(branch.1));
                 is_constant = signature.is_none_or(|signature| signature.form == Form::Constant);
                 branch.map(|branch| get_product(branch.1))
@@ -206,6 +220,7 @@ pub(super) trait TermTraces {
             is_formula: true,
             reads_key,
             is_count: false,
+            has_zero_operand,
             test_count: find_least_count(traces().map(|trace| trace.test_count).chain(test_counts)),
         }
     }

@@ -97,6 +97,7 @@ impl Trace {
             reads_window: values.iter().any(|value| value.1.reads_window),
             is_formula: values.iter().any(|value| value.1.is_formula),
             is_count: weight == Some(1.0) && values.iter().all(|value| value.1.is_count),
+            has_zero_operand: variables.iter().all(|value| value.1.reads_zero(value.0)),
             ..Self::from_cell(cell, count)
         };
         if let Some((product, remaining_count)) = linear_total {
@@ -109,8 +110,13 @@ impl Trace {
 /// Returns the patients of the total of `values`, which have one signature, and those that remain
 /// without the value that has the most.
 fn count_class(values: &[(&Cell, &Trace)], differences: &Differences) -> [u64; 2] {
-    // Zeros hide no other addend, but can be all that the result reveals.
-    let nonzero = values.iter().filter(|value| value.0.to_float() != Some(0.0));
+    // Zeros hide no other addend, but can be all that the result reveals. Nor does a formula of a
+    // zero, except among totals that all have one, whose other addends remain.
+    let keeps_formulas = values[0].1.signature.form <= Form::Scaled
+        && values.iter().all(|value| value.1.reads_zero(value.0));
+    let nonzero = values.iter().filter(|(cell, trace)| {
+        cell.to_float() != Some(0.0) && (keeps_formulas || !trace.has_zero_operand)
+    });
     let mut counts = Vec::from_iter(nonzero.map(|value| (value.1.count, value.1.reads_window)));
     let is_finite = values.iter().all(|value| value.0.to_float().is_none_or(f64::is_finite));
     if counts.is_empty() && values[0].1.signature.form == Form::Total {

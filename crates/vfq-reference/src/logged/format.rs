@@ -22,7 +22,8 @@ pub struct LoggedAnswer<Additions> {
     /// The size and the root of each prefix, with its consistency proof.
     pub prefixes: Vec<((u64, Hash), Vec<Hash>)>,
     pub attestations: Vec<LoggedAttestation>,
-    /// [`RowProofs`] and the optional [`State`] that lists the author, or nothing in file version 1.
+    /// [`RowProofs`], the optional [`State`] that lists the author, and `has_earlier_mask`, or
+    /// nothing in file version 1.
     pub additions: Additions,
 }
 

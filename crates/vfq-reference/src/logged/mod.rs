@@ -43,17 +43,17 @@ pub fn verify_logged_answer(file: &[u8], trust: &Trust) -> Result<Answer> {
     if file.starts_with(&first_header) {
         let signed: Signed<LoggedAnswer<()>> = decode_file(file, &first_header)?;
         signed.verify("vfq/logged-answer/v1", trust.network(), signed.body.author)?;
-        return verify_content(&signed.body, &Default::default(), true, trust);
+        return verify_content(&signed.body, &(RowProofs::new(), None, true), trust);
     }
-    let signed: Signed<LoggedAnswer<(RowProofs, Option<State>)>> = decode_file(file, &header)?;
+    let signed: Signed<LoggedAnswer<(RowProofs, Option<State>, bool)>> =
+        decode_file(file, &header)?;
     signed.verify("vfq/logged-answer/v2", trust.network(), signed.body.author)?;
-    verify_content(&signed.body, &signed.body.additions, false, trust)
+    verify_content(&signed.body, &signed.body.additions, trust)
 }
 
 fn verify_content<Proofs>(
     saved: &LoggedAnswer<Proofs>,
-    (row_proofs, author_state): &(RowProofs, Option<State>),
-    is_first_version: bool,
+    (row_proofs, author_state, has_earlier_mask): &(RowProofs, Option<State>, bool),
     trust: &Trust,
 ) -> Result<Answer> {
     let count: usize = saved.groups.iter().map(|group| group.statements.len()).sum();
@@ -65,7 +65,7 @@ fn verify_content<Proofs>(
         author,
         &saved.state,
         &saved.pin,
-        (&saved.policy, is_first_version),
+        (&saved.policy, *has_earlier_mask),
         trust,
     )?;
     let servers = list_records(&saved.state.records.catalog.coordinators).map(|it| &it.body);

@@ -434,6 +434,37 @@ fn state_of_the_author_must_follow_that_of_the_answer_in_the_same_history() {
 }
 
 #[test]
+fn file_of_version_1_keeps_its_mask_when_it_is_rewritten() {
+    let case = Case::new(&["SELECT SUM(days_supply), STDDEV(days_supply) FROM records"]);
+    let LoggedAnswer { author, state, pin, policy, groups, proofs, .. } = case.build_pending();
+    let earlier = LoggedAnswer {
+        author,
+        state,
+        pin,
+        policy,
+        min_cell_count: Some(11),
+        groups,
+        proofs,
+        row_proofs: (),
+        author_state: (),
+        has_earlier_mask: (),
+    };
+    let list_counts = |file: Vec<u8>| {
+        compare_on_file(&file, &build_trust(), "has_earlier_mask").unwrap();
+        let answer = verify_answer_file(file.into(), &build_trust()).unwrap();
+        answer.tables()[0].rows[0].record_counts.clone()
+    };
+    let mut format = LOGGED_ANSWER_FORMAT;
+    format.version = 1;
+    let (domain, key) = (LoggedAnswer::<(), (), ()>::DOMAIN, derive_key("analyst", 0));
+    let expected = list_counts(sign_file_as(format, domain, &encode(&earlier), &key));
+    let mut logged = <LoggedAnswer>::from(earlier);
+    assert_eq!(list_counts(sign_body(&encode(&logged))), expected);
+    logged.has_earlier_mask = false;
+    assert_ne!(list_counts(sign_body(&encode(&logged))), expected);
+}
+
+#[test]
 fn mutated_bytes_get_equal_outcomes() {
     let logged = Case::new(&STATEMENTS).build_certified();
     let (body, start) = (encode(&logged), encode(&logged.state).len());

@@ -113,6 +113,7 @@ impl TestRound {
             groups: vec![group],
             row_proofs: Default::default(),
             author_state: None,
+            has_earlier_mask: false,
         }
     }
 }

@@ -315,6 +315,27 @@ fn dispersion_rests_on_the_patients_whose_value_is_not_zero() {
 }
 
 #[test]
+fn shifted_zeros_hide_no_small_group() {
+    let groups = "SELECT age, COUNT(*) AS n, SUM(dispense_amount) AS s, \
+        AVG(dispense_amount) AS mean FROM records GROUP BY age";
+    for output in [
+        "SUM(s + 1)",
+        "STDDEV_POP(s + 1)",
+        "SUM(1 - mean)",
+        "AVG(100 * (1 - mean))",
+        "SUM(n - s)",
+        "SUM((n - s) / n)",
+        "SUM(CASE WHEN age > 0 THEN s + 1 END)",
+    ] {
+        for (amount, expected) in [(0, 1), (5, 41)] {
+            let owner = Owner::new([(60, amount); 40].into_iter().chain([(70, 137)]));
+            let sql = format!("SELECT {output} FROM ({groups}) t");
+            assert_eq!(owner.list_masking_counts(&sql), [expected], "{sql}, amount {amount}");
+        }
+    }
+}
+
+#[test]
 fn mask_hides_which_count_a_small_group_has() {
     let ages = [(20, 30), (30, 40), (40, 3)].into_iter();
     let owner = Owner::new(ages.flat_map(|(age, count)| vec![(age, 100); count]));

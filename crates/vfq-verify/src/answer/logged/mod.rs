@@ -49,6 +49,7 @@ pub type Parser<'a> = &'a dyn Fn(&str, &[Attribute]) -> Result<Query, String>;
 pub struct LoggedAnswer<
     Proofs = BTreeMap<(u32, OwnerId), RowProof>,
     AuthorState = Option<StateUpdate>,
+    MaskFlag = bool,
 > {
     /// The key of the analyst who accepted the answer.
     pub author: PublicKey,
@@ -70,18 +71,21 @@ pub struct LoggedAnswer<
     /// A later state that lists `author`, if the analyst has rotated its key since `state`. File
     /// version 1 has none.
     pub author_state: AuthorState,
+    /// Whether the groups come from a masked file of version 1, whose mask counts zeros like other
+    /// values. That version lacks the field.
+    pub has_earlier_mask: MaskFlag,
 }
 
 impl Signable for LoggedAnswer {
     const DOMAIN: &'static str = "vfq/logged-answer/v2";
 }
 
-impl Signable for LoggedAnswer<(), ()> {
+impl Signable for LoggedAnswer<(), (), ()> {
     const DOMAIN: &'static str = "vfq/logged-answer/v1";
 }
 
-impl From<LoggedAnswer<(), ()>> for LoggedAnswer {
-    fn from(earlier: LoggedAnswer<(), ()>) -> Self {
+impl From<LoggedAnswer<(), (), ()>> for LoggedAnswer {
+    fn from(earlier: LoggedAnswer<(), (), ()>) -> Self {
         let LoggedAnswer { author, state, pin, policy, min_cell_count, groups, proofs, .. } =
             earlier;
         Self {
@@ -94,6 +98,7 @@ impl From<LoggedAnswer<(), ()>> for LoggedAnswer {
             proofs,
             row_proofs: BTreeMap::new(),
             author_state: None,
+            has_earlier_mask: min_cell_count > Some(1),
         }
     }
 }
@@ -199,6 +204,10 @@ impl LoggedAnswer {
         {
             return Err(LoggedError::InvalidAuthorState);
         }
+        let has_earlier_mask = self.has_earlier_mask && self.min_cell_count > Some(1);
+        let parse_query: Parser = &|sql, schema| {
+            parse_query(sql, schema).map(|query| Query { has_earlier_mask, ..query })
+        };
         let mut row_budget = budget;
         let (catalog, attestations) = (state.current_catalog(), &self.proofs.attestations);
         attestations.iter().try_for_each(|it| verify_attestation(catalog, &log.checkpoint, it))?;
