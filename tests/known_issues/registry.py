@@ -75,6 +75,27 @@ def known_issue_save_needs_no_lost_entry_after_a_coordinator_restart(network, is
     return True, "saved"
 
 
+@declare_issue(r"the new r2 cannot join", on_request="slow")
+def known_issue_command_keeps_the_offline_replacement_of_a_rotated_node(network, is_control):
+    """The backup knows only the first key of r2 as replaced. The control restores no backup."""
+    network.create(3, coordinator_count=2)
+    network.ingest_claims(100)
+    shutil.copytree(network.directory / "steward", network.directory / "backup")
+    network.rotate_key("r2")
+    network.require_answer(COUNT_SQL)
+    if not is_control:
+        shutil.rmtree(network.directory / "steward")
+        (network.directory / "backup").rename(network.directory / "steward")
+    network.stop_processes(*COORDINATORS, "r2")
+    shutil.rmtree(network.directory / "r2")
+    network.run_steward("rotate", "--offline", network.initialize_party("registry", "r2"))
+    network.join_network("r2")
+    network.start_servers("r2", *COORDINATORS)
+    network.run_steward("set-retraction-quota", 0, 600)
+    result = network.run_command("party", "join", "--dir=r2", "steward/network.vfq", check=False)
+    return result.returncode == 0, f"the new r2 cannot join: {result.stderr}"
+
+
 @declare_issue(r"is not ready", on_request="slow")
 def known_issue_node_returns_from_a_higher_abandoned_epoch(network, is_control):
     """The log of r0 has epoch 2, and its peers are in epoch 1. The control deletes that log."""

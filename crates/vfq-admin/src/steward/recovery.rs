@@ -122,6 +122,7 @@ impl Steward {
             epoch: Epoch { number: epoch_number, is_closed: false, has_own_origin: true },
             ..self.network.key_set.body.clone()
         };
+        self.adopt_logged_replacements(&mut next, state);
         // A stolen key can have added or removed nodes.
         if next.keys.len() != state.catalog().key_set().body.keys.len() {
             next.set_nodes(next.list_nodes());

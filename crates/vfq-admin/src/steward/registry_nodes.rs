@@ -13,6 +13,7 @@ use vfq_core::entry::Write;
 use vfq_core::hash::hash_value;
 use vfq_core::keys::Signed;
 use vfq_registry::sign_next_key_set;
+use vfq_replica::Replica;
 
 use super::Steward;
 use crate::network::read_unix_time_ms;
@@ -165,6 +166,39 @@ impl Steward {
         }
         self.network.key_set = Signed::sign(next, self.network.id(), &self.key);
         Ok(true)
+    }
+
+    /// Applies to `key_set` the replacements and removals of its keys that `state` has logged. A
+    /// pending set that a steward from a backup has signed lacks them.
+    pub(super) fn adopt_logged_replacements(
+        &mut self,
+        key_set: &mut RegistryKeySet,
+        state: &Replica,
+    ) {
+        let logged = &state.catalog().key_set().body;
+        let is_replaced = |node: &RegistryNode| {
+            logged.find_node(&node.key.public_key).is_none()
+                && state.get_replaced_keys().iter().any(|(key, _)| *key == node.key.public_key)
+        };
+        let nodes = key_set.list_nodes();
+        // An earlier key of the steward may be stolen, so its replacements are undone.
+        if *state.catalog().steward_key() != self.key.public_key() || !nodes.iter().any(is_replaced)
+        {
+            return;
+        }
+        let nodes = Vec::from_iter(nodes.into_iter().filter_map(|node| {
+            if !is_replaced(&node) {
+                return Some(node);
+            }
+            Some(RegistryNode { is_voter: node.is_voter, ..logged.get_node(node.index.into())? })
+        }));
+        let has_first_members = key_set.nodes.is_empty() && logged.nodes.is_empty();
+        key_set.set_nodes(nodes.clone());
+        self.network.membership.adopt_nodes(key_set);
+        self.set_nodes(key_set, nodes);
+        if has_first_members {
+            key_set.nodes.clear();
+        }
     }
 
     /// Logs a key set in which `node` votes or does not.

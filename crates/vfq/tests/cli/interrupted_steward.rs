@@ -139,11 +139,18 @@ impl Scenario {
     }
 
     /// Runs `recover` `count` times, and then restores the steward's directory from before.
-    fn abandon_epochs(&self, count: usize) {
+    fn abandon_epochs(&mut self, count: usize) {
+        self.run_and_restore_steward(|scenario| {
+            (0..count).for_each(|_| drop(scenario.run_steward("recover")));
+        });
+    }
+
+    /// Calls `run_commands`, and then restores the steward's directory from before.
+    fn run_and_restore_steward(&mut self, run_commands: impl FnOnce(&mut Self)) {
         let directory = self.deployment.get_path("steward");
         let paths = fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().path());
         let files = Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)));
-        (0..count).for_each(|_| drop(self.run_steward("recover")));
+        run_commands(self);
         fs::remove_file(directory.join("log-copy.vfq")).unwrap();
         files.into_iter().for_each(|(content, path)| fs::write(path, content).unwrap());
     }
@@ -275,6 +282,37 @@ fn recovery_keeps_the_offline_replacement_of_a_steward_from_a_backup() {
         assert_eq!(scenario.list_node_keys(), expected_keys);
         scenario.assert_service();
     }
+}
+
+#[test]
+fn recovery_keeps_the_logged_replacement_that_a_steward_from_a_backup_lacks() {
+    let mut scenario = Scenario::start();
+    let (replaced_key, mut logged_key) = (scenario.list_node_keys()[0], None);
+    scenario.run_and_restore_steward(|scenario| {
+        scenario.deployment.rotate_node_key("r0");
+        logged_key = Some(scenario.list_node_keys()[0]);
+        scenario.deployment.wait_until_all_nodes_are_current();
+        scenario.run_steward("set-retraction-quota 0 500");
+        scenario.deployment.query_rows("", SQL);
+    });
+    // Two commands give the pending key set a higher sequence than the logged one.
+    scenario.replace_nodes_offline(&["r1"]);
+    fs::remove_dir_all(scenario.deployment.get_path("r2")).unwrap();
+    scenario.deployment.initialize_party("registry", "r2");
+    scenario.run_steward("rotate --offline r2.csv");
+    NODES[1..].iter().for_each(|name| scenario.join_network(name));
+    let mut expected_keys = scenario.list_node_keys();
+    assert_eq!(expected_keys[0], replaced_key);
+    expected_keys[0] = logged_key.unwrap();
+
+    scenario.start_nodes_and_coordinators();
+    scenario.run_steward("recover");
+    assert_eq!(scenario.list_node_keys(), expected_keys);
+    let trust = scenario.deployment.read_network().build_trust();
+    assert!(trust.replaced_registry_keys.contains(&replaced_key));
+    scenario.join_and_restart(&NODES);
+    NODES.iter().for_each(|name| scenario.deployment.wait_until_ready(name));
+    scenario.assert_service();
 }
 
 #[test]
