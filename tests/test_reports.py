@@ -65,16 +65,17 @@ def test_max_attributes_exempts_no_filter_of_a_plain_count(network):
 
     network.create()
     network.run_as("o0", "owner", "announce", "patient_id")
-    row = {"sex": "F", "age": 50, "service_date": "2026-01-01"}
+    row = {"sex": "F", "days_supply": 50, "service_date": "2026-01-01"}
     network.ingest_rows("o0", [row | {"patient_id": f"P{index}"} for index in range(40)])
     path = network.get_config("o0")
     path.write_text(path.read_text().replace("[disclosure]", "[disclosure]\nmax_attributes = 1"))
     network.restart_server("o0")
-    network.require_answer("SELECT sex, SUM(age) FROM records GROUP BY sex", "--min-cell-count=11")
+    sql = "SELECT sex, SUM(days_supply) FROM records GROUP BY sex"
+    network.require_answer(sql, "--min-cell-count=11")
     assert get_exit_code("service_date <> '1970-01-01'") == 3
-    assert get_exit_code("age <> 0") == 3
+    assert get_exit_code("days_supply <> 0") == 3
     network.ingest_rows("o0", [row | {"patient_id": "", "service_date": "2026-01-02"}])
-    assert get_exit_code("age <> 0") == 3
+    assert get_exit_code("days_supply <> 0") == 3
 
 
 def test_masked_sum_of_owner_ids_rests_on_owners_other_than_0(network):
@@ -103,6 +104,36 @@ def test_mask_excludes_no_owner_with_unkeyed_rows_or_without_rows(network):
     for flags in [[], ["--min-cell-count=11"]]:
         answer = network.require_answer(sql, *flags)
         assert (answer["rows"], answer["excluded"]) == ([["F", 3050]], [])
+
+
+def test_mask_changes_no_value_or_owner_under_disclosure_limits(network):
+    network.create(owner_count=3)
+    row = {"sex": "F", "service_date": "2026-01-01"}
+    rows = [row | {"age": index % 6, "days_supply": index % 5} for index in range(120)]
+    network.run_as("o2", "owner", "announce", "patient_id")
+    network.ingest_rows("o0", rows)
+    network.ingest_rows("o1", rows)
+    network.ingest_rows("o2", [row | {"patient_id": f"P{key}"} for key, row in enumerate(rows)])
+    for name, old_text, new_text in [
+        ("o1", "allow_single_age = true", "allow_single_age = false"),
+        ("o2", "[disclosure]", "[disclosure]\nmax_attributes = 1"),
+    ]:
+        path = network.get_config(name)
+        path.write_text(path.read_text().replace(old_text, new_text))
+        network.restart_server(name)
+    for outputs, condition, excluded_count in [
+        ("SUM(age)", "age < 3", 0),
+        ("AVG(age)", "age < 3 AND service_date = '2026-01-01'", 1),
+        ("AVG(age)", "age IS NOT NULL AND sex = 'F'", 0),
+        ("AVG(age), AVG(days_supply)", "age IS NOT NULL AND sex = 'F'", 1),
+        ("AVG(age), AVG(days_supply)", "age IS NOT NULL AND days_supply <> 0", 0),
+        ("AVG(age), AVG(days_supply)", "sex = 'F'", 0),
+    ]:
+        query = [f"SELECT {outputs} FROM records WHERE {condition}", "--min-coverage=0.3"]
+        unmasked = network.require_answer(*query)
+        masked = network.require_answer(*query, "--min-cell-count=11")
+        assert len(unmasked["excluded"]) == excluded_count, query
+        assert (masked["rows"], masked["excluded"]) == (unmasked["rows"], unmasked["excluded"])
 
 
 def test_later_mask_hides_one_unkeyed_amount_among_zeros(network):

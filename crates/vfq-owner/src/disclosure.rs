@@ -55,18 +55,22 @@ impl DisclosurePolicy {
     }
 }
 
-/// Returns whether `scan` only skips the NULLs or zeros of a numeric attribute that it sums. In a
-/// count of patients, that test takes the place of the measure, which a patient scan cannot have.
+/// Returns whether `scan` only skips the NULLs or zeros of each numeric attribute that it sums. In a
+/// count of patients, one such test takes the place of the measure, which a patient scan cannot have.
+///
+/// A measure without a test forfeits the exemption, because a mask needs it to add that test.
 fn has_measure_test(scan: &RowScan, schema: &[Attribute]) -> bool {
     let conditions = scan.filter.conjuncts();
-    let is_measure_test = |condition: &Predicate<AttributeId>| {
-        matches!(condition, Predicate::In(id, set) if set.union(&ValueSet::single(0.into())) == ValueSet::non_null()
+    let is_tested = |id: &AttributeId| {
+        let tests = Vec::from_iter(conditions.iter().filter(|test| test.columns().contains(id)));
+        matches!(tests[..], [Predicate::In(_, set)] if set.union(&ValueSet::single(0.into())) == ValueSet::non_null())
             && schema[id.index()].value_type.numeric_scale().is_some()
-            && (scan.patients.is_some() || scan.measures.contains(id))
             && scan.groups.iter().all(|group| group.attribute != *id)
-            && conditions.iter().filter(|other| other.columns().contains(id)).count() == 1)
     };
-    !has_cohort(scan) && conditions.iter().any(is_measure_test)
+    match scan.patients {
+        Some(_) => !has_cohort(scan) && scan.filter.columns().iter().any(is_tested),
+        None => !scan.measures.is_empty() && scan.measures.iter().all(is_tested),
+    }
 }
 
 impl Default for DisclosurePolicy {

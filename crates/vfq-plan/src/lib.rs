@@ -331,10 +331,9 @@ impl BoundPlan {
 fn assign_row_scans(subqueries: &[Subquery]) -> Vec<usize> {
     let mut scans = Vec::<(_, BTreeSet<AttributeId>)>::new();
     let assign_scan = |subquery| {
-        let &Subquery { owner_class, ref filter, ref groups, quantity, ref patients, .. } =
-            subquery;
+        let &Subquery { owner_class, ref filter, ref groups, ref patients, .. } = subquery;
         let rows = (owner_class, filter, groups, patients);
-        let measure = quantity.get_measure().filter(|_| patients.is_none());
+        let measure = subquery.get_measure().filter(|_| patients.is_none());
         let shared_index = scans.iter().position(|(earlier, measures)| {
             *earlier == rows && (measure.is_none() || measures.len() < MAX_MEASURES)
         });

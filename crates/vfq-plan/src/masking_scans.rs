@@ -48,7 +48,7 @@ pub(super) fn list_dispersions(query: &Query) -> BTreeSet<Source> {
     sources.collect()
 }
 
-fn select_nonzero_values(id: AttributeId) -> Predicate<AttributeId> {
+pub(super) fn select_nonzero_values(id: AttributeId) -> Predicate<AttributeId> {
     Predicate::In(id, ValueSet::non_null().intersection(&ValueSet::single(0.into()).complement()))
 }
 

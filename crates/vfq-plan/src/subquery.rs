@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::key_mapping::KeyMapping;
-use super::masking_scans::MaskingScans;
+use super::masking_scans::{MaskingScans, select_nonzero_values};
 use super::owner_classes::OwnerClasses;
 use super::patient_scans::PatientPlanner;
 use super::{PlanError, Resolution, Source};
@@ -187,7 +187,7 @@ impl Subquery {
     /// Returns the row scan that totals the subquery's rows.
     pub fn build_row_scan(&self) -> RowScan {
         let (key, patients) = self.patients.clone().unzip();
-        let measure = self.quantity.get_measure();
+        let measure = self.get_measure();
         let (filter, groups) = (self.filter.clone(), self.groups.clone());
         RowScan {
             filter,
@@ -196,15 +196,25 @@ impl Subquery {
             patients: patients.map(Box::new),
         }
     }
+
+    /// Returns the attribute that a scan of rows sums for the subquery. A count of the values other
+    /// than 0 that reads their attribute for nothing else sums them too, so that an owner's
+    /// `max_attributes` exempts its test. Any other does not: a sum of two ages narrows to a single age.
+    pub(super) fn get_measure(&self) -> Option<AttributeId> {
+        let only_skips_zeros = |id| {
+            self.groups.iter().all(|group| group.attribute != id)
+                && (self.filter.conjuncts().iter())
+                    .all(|test| !test.columns().contains(&id) || *test == select_nonzero_values(id))
+        };
+        match self.quantity {
+            Quantity::Measure(id) => Some(id),
+            Quantity::NonzeroValues(id) if only_skips_zeros(id) => Some(id),
+            _ => None,
+        }
+    }
 }
 
 impl Quantity {
-    /// Returns the attribute that a scan of rows sums for the quantity. The count of the values other
-    /// than 0 sums them too, so that an owner's `max_attributes` admits it like their sum.
-    pub(super) fn get_measure(self) -> Option<AttributeId> {
-        if let Self::Measure(id) | Self::NonzeroValues(id) = self { Some(id) } else { None }
-    }
-
     /// Returns whether the quantity belongs to no result group.
     pub(super) fn is_check(self) -> bool {
         matches!(self, Self::UnkeyedRows | Self::ForbiddenUnkeyedRows | Self::ForbiddenUndatedRows)
