@@ -76,12 +76,14 @@ def known_issue_save_needs_no_lost_entry_after_a_coordinator_restart(network, is
 
 
 @declare_issue(r"the new r2 cannot join", on_request="slow")
-def known_issue_command_keeps_the_offline_replacement_of_a_rotated_node(network, is_control):
-    """The backup knows only the first key of r2 as replaced. The control restores no backup."""
+def known_issue_recovery_key_keeps_the_offline_replacement_of_a_node(network, is_control):
+    """The rotation adopts the logged key set. The control restores no backup."""
     network.create(3, coordinator_count=2)
     network.ingest_claims(100)
+    recovery_key = network.run_command("steward", "create-recovery-key", "a.key").stdout.strip()
+    network.run_steward("rotate-key", f"--set-recovery-keys={recovery_key}", "--threshold=1")
     shutil.copytree(network.directory / "steward", network.directory / "backup")
-    network.rotate_key("r2")
+    network.rotate_key("r1")
     network.require_answer(COUNT_SQL)
     if not is_control:
         shutil.rmtree(network.directory / "steward")
@@ -91,7 +93,8 @@ def known_issue_command_keeps_the_offline_replacement_of_a_rotated_node(network,
     network.run_steward("rotate", "--offline", network.initialize_party("registry", "r2"))
     network.join_network("r2")
     network.start_servers("r2", *COORDINATORS)
-    network.run_steward("set-retraction-quota", 0, 600)
+    network.wait_until_ready(*COORDINATORS, *(["r2"] if is_control else []))
+    network.run_steward("rotate-key", "--recovery-key=a.key")
     result = network.run_command("party", "join", "--dir=r2", "steward/network.vfq", check=False)
     return result.returncode == 0, f"the new r2 cannot join: {result.stderr}"
 

@@ -92,6 +92,11 @@ impl Membership {
         revoked_keys.chain(self.retired_keys.keys()).copied().collect()
     }
 
+    /// Returns whether the party called `name` has had another key.
+    pub(crate) fn has_retired_key(&self, name: &str) -> bool {
+        self.retired_keys.values().any(|holder| holder == name)
+    }
+
     /// Returns every key that a registry node has had.
     pub(crate) fn list_registry_keys(&self) -> impl Iterator<Item = PublicKey> {
         let nodes = self.iter().filter(|known| known.is_registry_node());

@@ -115,7 +115,7 @@ impl Steward {
             return Err(AdminError::LostEnrollment(lost.party.name));
         }
         self.network.adopt_state(state);
-        self.repeat_key_replacements().map(drop)
+        self.repeat_key_replacements(Some(state)).map(drop)
     }
 
     /// Returns the network, from whose membership changes are planned.

@@ -108,7 +108,7 @@ impl Steward {
         if *self.network.get_steward_key() != self.key.public_key() {
             return Err(FileError::invalid(&self.config_file, super::WRONG_KEY_REASON).into());
         }
-        self.repeat_key_replacements()?;
+        self.repeat_key_replacements(Some(state))?;
         let attempted_sequence = attempt.key_set.as_ref().map_or(0, |signed| signed.body.sequence);
         let mut next = RegistryKeySet {
             sequence: self.network.key_set.body.sequence.max(attempted_sequence) + 1,
@@ -184,7 +184,7 @@ impl Steward {
             self.network.adopt_state(&copy.sealed.state);
         }
         self.adopt_attempted_key_set();
-        self.repeat_key_replacements().map(drop)
+        self.repeat_key_replacements(None).map(drop)
     }
 
     /// Adopts `key_set` if it is later, without any replaced key in it. Returns whether it is later.
@@ -194,7 +194,7 @@ impl Steward {
     ) -> Result<bool, AdminError> {
         let is_later = self.network.adopt_signed_key_set(key_set);
         // A node with a new key halts when a peer sends it `key_set`, and then needs the successor.
-        if self.repeat_key_replacements()? {
+        if self.repeat_key_replacements(None)? {
             self.check_node_addresses(&[])?;
             self.store_network()?;
         }

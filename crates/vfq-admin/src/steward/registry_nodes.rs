@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 
 use vfq_core::checkpoint::{RegistryKeySet, RegistryNode, VerifierKey};
 use vfq_core::entry::Write;
+use vfq_core::format_version::FormatVersion;
 use vfq_core::hash::hash_value;
 use vfq_core::keys::Signed;
 use vfq_registry::sign_next_key_set;
@@ -138,16 +139,30 @@ impl Steward {
 
     /// Signs a successor if the adopted key set has keys that the network file has replaced, and
     /// returns whether it did. A steward from a backup can replace keys without knowing of that set.
-    pub(super) fn repeat_key_replacements(&mut self) -> Result<bool, AdminError> {
+    ///
+    /// With the adopted `state`, it also repeats each pending replacement whose key that has never had.
+    pub(super) fn repeat_key_replacements(
+        &mut self,
+        state: Option<&Replica>,
+    ) -> Result<bool, AdminError> {
         let (current, stored) = (self.network.key_set.body.clone(), &self.stored_network);
         if *self.network.get_steward_key() != self.key.public_key() {
             return Ok(false);
         }
         let (replaced_keys, mut nodes) = (stored.list_replaced_node_keys(), current.list_nodes());
+        // Earlier formats list no replaced keys.
+        let state = state.filter(|state| {
+            !stored.is_key_set_logged() && state.catalog().format_version() >= FormatVersion::V3
+        });
         let mut replaced_count = 0;
         for (enrollment, key) in stored.iter_nodes() {
+            let is_pending = stored.membership.has_retired_key(&enrollment.party.name)
+                && current.find_node(&key.public_key).is_none()
+                && state.is_some_and(|state| !is_key_replaced(state, &key));
             let node = nodes.iter_mut().find(|node| u32::from(node.index) == enrollment.id);
-            if let Some(node) = node.filter(|node| replaced_keys.contains(&node.key.public_key)) {
+            if let Some(node) =
+                node.filter(|node| is_pending || replaced_keys.contains(&node.key.public_key))
+            {
                 node.key = key;
                 replaced_count += 1;
                 self.network.membership.insert(enrollment.clone());
@@ -177,8 +192,7 @@ impl Steward {
     ) {
         let logged = &state.catalog().key_set().body;
         let is_replaced = |node: &RegistryNode| {
-            logged.find_node(&node.key.public_key).is_none()
-                && state.get_replaced_keys().iter().any(|(key, _)| *key == node.key.public_key)
+            logged.find_node(&node.key.public_key).is_none() && is_key_replaced(state, &node.key)
         };
         let nodes = key_set.list_nodes();
         // An earlier key of the steward may be stolen, so its replacements are undone.
@@ -292,6 +306,10 @@ impl Steward {
         }
         Ok(())
     }
+}
+
+fn is_key_replaced(state: &Replica, key: &VerifierKey) -> bool {
+    state.get_replaced_keys().iter().any(|(replaced_key, _)| *replaced_key == key.public_key)
 }
 
 fn build_key_name(node: &Enrollment) -> String {

@@ -316,6 +316,34 @@ fn recovery_keeps_the_logged_replacement_that_a_steward_from_a_backup_lacks() {
 }
 
 #[test]
+fn command_keeps_the_offline_replacement_of_a_node_whose_rotation_the_backup_lacks() {
+    let run_scenario = |arguments| {
+        let mut scenario = Scenario::start();
+        scenario.run_and_restore_steward(|scenario| {
+            scenario.deployment.rotate_node_key("r2");
+            scenario.deployment.wait_until_all_nodes_are_current();
+            scenario.deployment.query_rows("", SQL);
+        });
+        COORDINATORS.iter().chain(&["r2"]).for_each(|name| scenario.deployment.kill_server(name));
+        fs::remove_dir_all(scenario.deployment.get_path("r2")).unwrap();
+        scenario.deployment.initialize_party("registry", "r2");
+        scenario.run_steward("rotate --offline r2.csv");
+        let expected_keys = scenario.list_node_keys();
+        COORDINATORS.iter().for_each(|name| scenario.deployment.start_server(name));
+        scenario.run_steward(arguments);
+        assert_eq!(scenario.list_node_keys(), expected_keys);
+        scenario.deployment.join_and_start(&["r2"]);
+        scenario.deployment.wait_until_ready("r2");
+        scenario.assert_service();
+    };
+    std::thread::scope(|scope| {
+        for arguments in ["set-retraction-quota 0 500", "recover"] {
+            scope.spawn(move || run_scenario(arguments));
+        }
+    });
+}
+
+#[test]
 fn trust_file_and_new_nodes_reject_the_replaced_nodes_of_an_abandoned_epoch() {
     let mut scenario = Scenario::start();
     scenario.run_steward("set-retraction-quota 0 500");
